@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use halyard_budget::{BodyShare, Principal, parsed_size};
+use halyard_budget::{Holding, Principal, parsed_size};
 use halyard_model::{Error, Result};
 use halyard_worker::IfLocked;
 use http::request::Parts;
@@ -27,7 +27,7 @@ const FREE_BYTES: usize = 256 << 10;
 /// A request's share of the budget, to be held until it is answered.
 #[derive(Default)]
 pub struct Charge {
-    share: Option<BodyShare>,
+    share: Option<Holding>,
     pub bytes: usize,
 }
 
@@ -45,10 +45,10 @@ impl Charge {
         }
         let share = match &mut self.share {
             Some(share) => share,
-            none => none.insert(BodyShare::new(
-                services.cluster.network().resources(),
-                Box::pin(sender(services, head)).await?,
-            )),
+            none => {
+                let bodies = services.cluster.network().resources().bodies();
+                none.insert(bodies.take(Box::pin(sender(services, head)).await?, 0)?)
+            }
         };
         share.raise_to(bytes - FREE_BYTES)
     }

@@ -13,11 +13,11 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_TIME: Duration = Duration::from_secs(600);
 
 /// A sender is charged for bytes as they arrive, so a slow one holds only what it has sent.
-pub async fn read(
+pub async fn read<'a>(
     body: &mut (impl HttpBody<Data = Bytes> + Unpin),
     most_bytes: u64,
-    budget: &'static Budget,
-) -> Result<(Bytes, Share<'static>)> {
+    budget: &'a Budget,
+) -> Result<(Bytes, Share<'a>)> {
     let (mut bytes, mut share) = (Vec::new(), budget.share());
     let deadline = Instant::now() + LONGEST_TIME;
     loop {

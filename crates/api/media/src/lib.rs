@@ -20,6 +20,7 @@ pub use file::MediaId;
 pub use folder::create_folder_once;
 use futures::stream::BoxStream;
 use halyard_bucket::Place;
+use halyard_budget::Budget;
 use halyard_cluster::Cluster;
 use halyard_http::Routes;
 use halyard_model::{Error, Result};
@@ -33,6 +34,7 @@ use crate::{
 };
 
 const UPLOADS_AT_ONCE_AN_ACCOUNT: usize = 2;
+const UPLOADS_BYTES: u32 = 256 << 20;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -45,6 +47,7 @@ pub struct Media {
     store: Option<MediaStore>,
     limits: Limits,
     uploaders: Permits,
+    uploads: Budget,
     thumbnails: Thumbnails,
     remote: Remote,
 }
@@ -56,6 +59,7 @@ impl Media {
             store: place.map(MediaStore::open).transpose()?,
             limits,
             uploaders: Permits::new(UPLOADS_AT_ONCE_AN_ACCOUNT),
+            uploads: Budget::new(UPLOADS_BYTES, permits::PATIENCE),
             thumbnails: Thumbnails::new(),
             remote: Remote::new(limits.file_bytes),
         })))

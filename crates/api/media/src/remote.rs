@@ -27,8 +27,7 @@ const FETCHES_AT_ONCE_A_SERVER: usize = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(150);
 /// The spec's default.
 const LONGEST_WAIT_FOR_UPLOAD: Duration = Duration::from_secs(20);
-
-static FETCHES: Budget = Budget::new(256 << 20, PATIENCE);
+const FETCHES_BYTES: u32 = 256 << 20;
 
 type Key = (OwnedServerName, MediaId, Option<Size>);
 
@@ -45,6 +44,7 @@ pub struct Remote {
     most_bytes: u64,
     kept: Cache<Key, (Label, Bytes), ByLength>,
     servers: Permits,
+    fetches: Budget,
 }
 
 impl Remote {
@@ -54,7 +54,8 @@ impl Remote {
         options.shards(1).weight_capacity(KEPT_BYTES).estimated_items_capacity(4096);
         let options = options.build().expect("both capacities are set");
         let kept = Cache::with_options(options, ByLength, Default::default(), Default::default());
-        Self { most_bytes, kept, servers: Permits::new(FETCHES_AT_ONCE_A_SERVER) }
+        let fetches = Budget::new(FETCHES_BYTES, PATIENCE);
+        Self { most_bytes, kept, servers: Permits::new(FETCHES_AT_ONCE_A_SERVER), fetches }
     }
 
     /// All who ask at once share one fetch. `wait` is how long that server is to wait for a file that is
@@ -116,7 +117,7 @@ impl Remote {
         let answer =
             answer.map_err(|error| if error.is_refusal() { error } else { bad_answer(error) });
         let (head, mut body) = answer?.into_parts();
-        let read = intake::read(&mut body, self.most_bytes + OVERHEAD_BYTES, &FETCHES).await;
+        let read = intake::read(&mut body, self.most_bytes + OVERHEAD_BYTES, &self.fetches).await;
         let (bytes, _share) = read.map_err(|error| match error {
             Error::Refused { code, message, .. } => {
                 Error::refused(502, &code, format!("From {server}: {message}"))

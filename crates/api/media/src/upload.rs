@@ -9,7 +9,6 @@ use axum::{
     response::IntoResponse,
     routing::post,
 };
-use halyard_budget::Budget;
 use halyard_http::{ApiError, Ctx, access_token};
 use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{CountUpload, RefundUpload};
@@ -27,13 +26,10 @@ use crate::{
     Media,
     file::{Label, MediaId},
     intake, media_store,
-    permits::PATIENCE,
 };
 
 /// So that a quota also bounds the number of files.
 const LEAST_COUNTED_BYTES: u64 = 16 << 10;
-
-static UPLOADS: Budget = Budget::new(256 << 20, PATIENCE);
 
 #[derive(Deserialize)]
 struct Parameters {
@@ -86,7 +82,7 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let label = Label::new(header(CONTENT_TYPE), filename.as_deref());
 
     let _permit = media.uploaders.take(user.as_str()).await?;
-    let (file, _share) = intake::read(body, media.limits.file_bytes, &UPLOADS).await?;
+    let (file, _share) = intake::read(body, media.limits.file_bytes, &media.uploads).await?;
     let bytes = LEAST_COUNTED_BYTES.max(file.len() as u64);
     let quota_bytes = if is_limited { media.limits.account_bytes } else { u64::MAX };
     // A count, even for a moment, tells a starting node that the folder was made and is away.

@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use halyard_budget::{Answering, Resources};
+use halyard_budget::{Resources, Throughput, wait_for_a_thread};
 use halyard_worker::prefetch;
 use parking_lot::Mutex;
 use tokio::{
@@ -83,6 +83,7 @@ pub struct Row<T> {
 pub struct Rows<T> {
     runtime: Handle,
     resources: Resources,
+    waits: metrics::Histogram,
     listed: Mutex<Listed<T>>,
 }
 
@@ -92,24 +93,17 @@ struct Listed<T> {
     /// By what they have awaited.
     lists: [VecDeque<Arc<Row<T>>>; 3],
     held_since: Instant,
-    timed: Timed,
+    /// Of one loop, while polls are left waiting.
+    answered: Throughput,
     loops: usize,
-}
-
-/// One woken poll at a time is timed, from the end of its list to the front.
-struct Timed {
-    since: Instant,
-    ahead: usize,
-    /// That of the one before.
-    last_wait: Duration,
 }
 
 impl<T: Visited> Rows<T> {
     pub fn new(resources: Resources) -> Arc<Self> {
-        let (lists, now) = (Default::default(), Instant::now());
-        let timed = Timed { since: now, ahead: 0, last_wait: Duration::ZERO };
-        let listed = Mutex::new(Listed { lists, held_since: now, timed, loops: 0 });
-        Arc::new(Self { runtime: Handle::current(), resources, listed })
+        let (lists, answered) = Default::default();
+        let listed = Mutex::new(Listed { lists, held_since: Instant::now(), answered, loops: 0 });
+        let waits = metrics::histogram!("halyard_sync_answers_wait_seconds");
+        Arc::new(Self { runtime: Handle::current(), resources, waits, listed })
     }
 
     pub fn add(self: &Arc<Self>, content: T) {
@@ -133,22 +127,30 @@ impl<T: Visited> Rows<T> {
     }
 
     async fn run(self: Arc<Self>) {
-        let (mut rows, mut batch, mut longest) = (Vec::new(), Batch::default(), Duration::ZERO);
+        let (mut rows, mut batch) = (Vec::new(), Batch::default());
         loop {
             let began = Instant::now();
-            let wait = self.listed.lock().take(&mut rows, began);
+            let answers = self.listed.lock().take(&mut rows, began);
             // Tokio would take the rows' sockets and timers for one task's, and soon call none ready.
             unconstrained(async { serve(&rows, &mut batch) }).await;
             rows.drain(..).for_each(Row::end_visit);
-            longest = began.elapsed().max(longest * 7 / 8);
-            self.resources.note_answering(Answering { wait, batch: longest });
-            if let mut listed = self.listed.lock()
-                && listed.len() == 0
-            {
-                listed.loops -= 1;
-                return;
-            }
+            let wait = {
+                let mut listed = self.listed.lock();
+                let wait = listed.answers_wait();
+                self.resources.note_answers_wait(wait.unwrap_or_default());
+                if listed.len() == 0 {
+                    listed.loops -= 1;
+                    return;
+                }
+                wait
+            };
             yield_now().await;
+            // Visits start tasks. If the loop outran those, a crowd's would pile up in front of the feed.
+            wait_for_a_thread().await;
+            if let Some(wait) = wait.filter(|_| answers > 0) {
+                self.waits.record(wait);
+                self.listed.lock().answered.note(answers as u32, began.elapsed());
+            }
         }
     }
 }
@@ -159,8 +161,8 @@ impl<T> Listed<T> {
     }
 
     /// As many as one batch has room for. Requests get half of that, and polls that have been held
-    /// for long get half of the rest. Returns how long woken polls wait.
-    fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>, now: Instant) -> Duration {
+    /// for long get half of the rest. Returns how many are polls.
+    fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>, now: Instant) -> usize {
         let [requests, woken, held] = &mut self.lists;
         let mut take = |list: &mut VecDeque<_>, leaving: usize| {
             let count = list.len().min(MOST_RESPONSES - rows.len() - leaving);
@@ -170,23 +172,16 @@ impl<T> Listed<T> {
         let rest = MOST_RESPONSES - take(requests, MOST_RESPONSES / 2);
         let overdue =
             if now - self.held_since > LONGEST_HOLD { held.len().min(rest / 2) } else { 0 };
-        let answers = take(woken, overdue);
-        take(held, 0);
+        let answers = take(woken, overdue) + take(held, 0);
         take(requests, 0);
-        self.timed.wait(now, answers, woken.len())
+        answers
     }
-}
 
-impl Timed {
-    /// So many have just been `taken` from the list, and so many are `left`.
-    fn wait(&mut self, now: Instant, taken: usize, left: usize) -> Duration {
-        let has_arrived = self.ahead <= taken;
-        let waited = if self.ahead == 0 || left == 0 { Duration::ZERO } else { now - self.since };
-        match has_arrived {
-            true => *self = Self { since: now, ahead: left, last_wait: waited },
-            false => self.ahead -= taken,
-        }
-        waited.max(self.last_wait)
+    /// How long a poll that is listed now will wait, if any are waiting. One that has yet to be read
+    /// counts too: on a full worker there is news for most of those, and they are never parked.
+    fn answers_wait(&self) -> Option<Duration> {
+        let polls = self.len() - self.lists[Awaits::Request as usize].len();
+        (polls > 0).then(|| self.answered.time_for(polls as f64 / self.loops as f64))
     }
 }
 
@@ -332,16 +327,6 @@ mod tests {
         let order = next_visits(&visits, 2 * CROWD).await;
         let answers = order[..MOST_RESPONSES].iter().filter(|(number, _)| *number < CROWD);
         assert_eq!(answers.count(), MOST_RESPONSES / 2);
-    }
-
-    #[test]
-    fn the_wait_of_answers_is_that_of_the_last_to_be_timed_or_of_a_slower_one() {
-        let (began, ms) = (Instant::now(), Duration::from_millis);
-        let mut timed = Timed { since: began, ahead: 0, last_wait: Duration::ZERO };
-        let steps =
-            [(0, 10, 20), (100, 10, 30), (200, 10, 30), (300, 10, 20), (500, 10, 10), (600, 10, 0)];
-        let waits = steps.map(|(at, taken, left)| timed.wait(began + ms(at), taken, left));
-        assert_eq!(waits, [0, 100, 200, 200, 300, 0].map(ms));
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 3)]

@@ -2,11 +2,13 @@
 //!
 //! The gate comes before the fence and the check of the token, so that a refusal costs little.
 
+use std::time::Duration;
+
 use halyard_model::Result;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::{sync::OwnedSemaphorePermit, time::Instant};
 
 use crate::{
-    Claim, Class, Principal, Resources, answer_for, charged, class::BYTES_PER_WORK,
+    Claim, Class, LONGEST_WAIT, Principal, Resources, answer_for, charged, class::BYTES_PER_WORK,
     context::CONTEXT, principal::Present, work_of,
 };
 
@@ -40,9 +42,21 @@ fn take_admitted() -> Option<(Resources, Box<Admitted>)> {
 /// The claim's principal must be one that nobody else can name, or they could spend its share.
 pub async fn admit(claim: Claim) -> Result<bool> {
     let Some(resources) = resources() else { return Ok(false) };
+    CONTEXT.with(|context| context.deadline.set(Some(Instant::now() + LONGEST_WAIT)));
     let has_waited = resources.0.gate.enter(claim).await?;
     hold(Admitted { claim, _window: None });
     Ok(has_waited)
+}
+
+/// How long the request may yet wait at a partition's gate.
+pub fn patience() -> Duration {
+    let deadline = CONTEXT.try_with(|context| context.deadline.get()).ok().flatten();
+    deadline.map_or(LONGEST_WAIT, |it| it.saturating_duration_since(Instant::now()))
+}
+
+/// For a request that has had an effect, and so had better wait than be refused halfway.
+pub fn renew_deadline() {
+    _ = CONTEXT.try_with(|context| context.deadline.set(None));
 }
 
 /// Like [`admit`], for a poll that turns out to need work of a lower class. It is never refused.
@@ -71,6 +85,8 @@ pub async fn take_share(sender: Principal, access: Access) -> Result<bool> {
     if must_wait {
         drop(admitted);
         room = Box::pin(window.enter(claim.work)).await?;
+        // It has waited for its own sender, which says nothing about the gates.
+        renew_deadline();
     }
     hold(Admitted { claim, _window: Some((room, sender)) });
     Ok(must_wait)

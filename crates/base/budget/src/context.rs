@@ -1,4 +1,4 @@
-//! Whom the current task works for, in which class, and on which node's [`Resources`].
+//! Whom the current task works for, in which class, until when, and on which node's [`Resources`].
 //!
 //! The context goes with the task, so that no call can forget it. A task without one belongs to the
 //! node itself: it waits at no gate and is charged nothing.
@@ -13,6 +13,7 @@ use std::{
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
     task::block_in_place,
+    time::Instant,
 };
 
 use crate::{
@@ -32,6 +33,8 @@ pub(crate) struct Context {
     /// Known once the request is authenticated.
     pub principal: Cell<Option<Principal>>,
     pub class: Cell<Class>,
+    /// Until when it may wait at gates, once it has come to the first.
+    pub deadline: Cell<Option<Instant>>,
     pub admitted: Cell<Option<Box<Admitted>>>,
     pub tab: Tab,
     in_line: RefCell<Option<Box<InLine>>>,
@@ -39,8 +42,16 @@ pub(crate) struct Context {
 
 impl Resources {
     fn context(self, class: Class, tab: Tab) -> Context {
-        let (principal, admitted, in_line) = Default::default();
-        Context { resources: self, principal, class: class.into(), admitted, tab, in_line }
+        let (principal, deadline, admitted, in_line) = Default::default();
+        Context {
+            resources: self,
+            principal,
+            class: class.into(),
+            deadline,
+            admitted,
+            tab,
+            in_line,
+        }
     }
 
     /// Runs `work`, which serves requests, with a tab of its own. During a heavy step, other tasks

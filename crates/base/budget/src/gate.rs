@@ -16,19 +16,20 @@ use halyard_health::{Meter, wait_for_a_thread};
 use halyard_model::{Error, Result};
 use parking_lot::Mutex;
 use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep, sleep_until, timeout},
+    runtime::Handle,
+    sync::{Notify, oneshot},
+    task::yield_now,
+    time::{Instant, timeout},
 };
 
 use crate::{
-    Answering, Claim,
+    Claim,
+    context::CONTEXT,
     queue::{Arrival, Place, Queue},
 };
 
-/// For a waiter whose turn has come much later than was predicted.
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// How often a probe looks whether the [line](Gate::note_line) has moved on.
-const LINE_WATCHED_EVERY: Duration = Duration::from_millis(5);
+/// At all of its gates together, for a request whose turn comes much later than was predicted.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(5);
 
 type Probe = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
@@ -41,26 +42,29 @@ struct Shared {
     probe: Probe,
     /// How many have left the line behind the gate, and how many have joined it.
     line: [AtomicU64; 2],
+    line_moved: Notify,
     /// Is told how long writes wait here.
     meter: Option<Arc<Meter>>,
 }
 
 impl Gate {
-    /// `first_rate` is a guess at the work a second that gets done, for the first moments of a delay.
-    pub fn new(first_rate: u32, meter: Option<Arc<Meter>>) -> Self {
-        Self::probing(first_rate, meter, Box::new(|| wait_for_a_thread().boxed()))
+    pub fn new(seed: u64, meter: Option<Arc<Meter>>) -> Self {
+        Self::probing(seed, meter, Box::new(|| wait_for_a_thread().boxed()))
     }
 
-    fn probing(first_rate: u32, meter: Option<Arc<Meter>>, probe: Probe) -> Self {
-        let queue = Mutex::new(Queue::new(Instant::now(), first_rate));
-        Self(Arc::new(Shared { queue, probe, line: Default::default(), meter }))
+    fn probing(seed: u64, meter: Option<Arc<Meter>>, probe: Probe) -> Self {
+        let threads = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
+        let queue = Mutex::new(Queue::new(Instant::now(), threads as u32, seed));
+        let (line, line_moved) = Default::default();
+        Self(Arc::new(Shared { queue, probe, line, line_moved, meter }))
     }
 
     /// For work that stands in a line of its own behind the gate, as a partition's commands do: so
-    /// many have `begun` in all, and so many are `ready` to. The wait there counts as the node's delay.
+    /// many have `begun` in all, and so many are `ready` to. A probe waits there too.
     pub fn note_line(&self, begun: u64, ready: usize) {
         self.0.line[0].store(begun, Relaxed);
         self.0.line[1].store(begun + ready as u64, Relaxed);
+        self.0.line_moved.notify_one();
     }
 
     /// The same, for a line that nobody counts. Work stands in it until the result is dropped.
@@ -69,8 +73,8 @@ impl Gate {
         InLine(self.clone())
     }
 
-    pub(crate) fn note_answering(&self, answering: Answering) {
-        self.0.queue.lock().pace.answering = answering;
+    pub(crate) fn note_answers_wait(&self, wait: Duration) {
+        self.0.queue.lock().pace.answers_wait = wait;
     }
 
     /// Lets the work in if it need not wait. Otherwise nothing has happened.
@@ -80,6 +84,11 @@ impl Gate {
 
     /// Returns whether the work had to wait.
     pub async fn enter(&self, claim: Claim) -> Result<bool> {
+        self.enter_within(claim, LONGEST_WAIT).await
+    }
+
+    /// The same, for work that has only so much of its wait left.
+    pub async fn enter_within(&self, claim: Claim, patience: Duration) -> Result<bool> {
         let class = claim.class.name();
         let count = |when| {
             metrics::counter!("halyard_queue_refusals_total", "class" => class, "when" => when)
@@ -88,7 +97,7 @@ impl Gate {
         let arrived = self.arrive(claim, true).inspect_err(|_| count("at once"))?;
         let Some(mut waiter) = arrived else { return Ok(false) };
         let began = Instant::now();
-        let called = Box::pin(timeout(LONGEST_WAIT, &mut waiter.called)).await;
+        let called = Box::pin(timeout(patience, &mut waiter.called)).await;
         if called == Ok(Ok(())) {
             metrics::histogram!("halyard_queue_wait_seconds", "class" => class)
                 .record(began.elapsed());
@@ -137,26 +146,31 @@ impl Gate {
 }
 
 impl Shared {
-    /// For as long as the queue has a limit.
+    /// For as long as each round starts enough work to need another.
     async fn run_rounds(self: Arc<Self>) {
         loop {
+            // The sockets and the loop that answers polls get their turn in each round.
+            yield_now().await;
             (self.probe)().await;
             let [begun, joined] = &self.line;
             let (ahead, in_line_since) = (joined.load(Relaxed), Instant::now());
             while begun.load(Relaxed) < ahead.min(joined.load(Relaxed)) {
-                sleep(LINE_WATCHED_EVERY).await;
+                self.line_moved.notified().await;
             }
-            let Some(due) = self.end_round(in_line_since) else { return };
-            sleep_until(due).await;
+            if !self.end_round(in_line_since) {
+                return;
+            }
         }
     }
 
-    fn end_round(&self, in_line_since: Instant) -> Option<Instant> {
+    /// Returns whether another has begun.
+    fn end_round(&self, in_line_since: Instant) -> bool {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         if let Some(meter) = &self.meter {
             meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
         }
-        queue.end_round(now)
+        queue.end_round(now);
+        queue.pace.begins_probe(now)
     }
 }
 
@@ -165,6 +179,7 @@ pub struct InLine(Gate);
 impl Drop for InLine {
     fn drop(&mut self) {
         self.0.0.line[0].fetch_add(1, Relaxed);
+        self.0.0.line_moved.notify_one();
     }
 }
 
@@ -182,7 +197,8 @@ impl Drop for Waiter<'_> {
 
 /// The delays differ, so that those who were refused together do not return together.
 pub fn overloaded() -> Error {
-    Error::Overloaded { retry_after_ms: rand::random_range(500..1000) }
+    let drawn = CONTEXT.try_with(|context| context.resources.draw());
+    Error::Overloaded { retry_after_ms: 999 - drawn.unwrap_or_default() % 500 }
 }
 
 #[cfg(test)]

@@ -7,7 +7,6 @@
 //! [`Budget`], and wait when that is spent.
 
 mod admission;
-mod bodies;
 mod budget;
 mod class;
 mod context;
@@ -16,6 +15,7 @@ mod gate;
 mod json;
 mod pace;
 mod panics;
+mod places;
 mod principal;
 mod queue;
 mod ranks;
@@ -23,18 +23,20 @@ mod resources;
 mod streaming;
 mod tab;
 mod throttle;
+mod throughput;
 mod turns;
 
-pub use admission::{Access, admit, leave_gate, take_share, wait_for_turn};
-pub use bodies::BodyShare;
+pub use admission::{
+    Access, admit, leave_gate, patience, renew_deadline, take_share, wait_for_turn,
+};
 pub use budget::{Budget, Share};
 pub use class::{Claim, Class, work_of};
 pub use context::{answer_for, class, is_taking_turns, release, take_turns, with_tab};
-pub use gate::{Gate, InLine, overloaded};
-pub use halyard_health::requeue;
+pub use gate::{Gate, InLine, LONGEST_WAIT, overloaded};
+pub use halyard_health::{requeue, wait_for_a_thread};
 pub use json::{check_tree_of_event, parsed_size};
-pub use pace::Answering;
 pub use panics::{abort_on_other_panics, contain, uncontained};
+pub use places::{Holding, Places};
 pub use principal::Principal;
 pub use resources::Resources;
 pub use streaming::{deferring, deferring_tag, must_stream};
@@ -43,4 +45,5 @@ pub use tab::{
     refund, reserve, too_large,
 };
 pub use throttle::Throttle;
+pub use throughput::Throughput;
 pub use turns::Turns;

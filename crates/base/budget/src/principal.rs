@@ -2,9 +2,9 @@
 
 use std::{
     collections::HashMap,
-    hash::{BuildHasher, Hash, RandomState},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
     num::NonZero,
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,14 +25,14 @@ const READ_WORK: u32 = WINDOW / 16;
 const LONGEST_AT_HEAD: Duration = Duration::from_millis(500);
 const LARGE_ANSWERS: usize = 4;
 
-/// A device, an account, a room or another server. Nobody can choose a name that collides with another's.
+/// A device, an account, a room or another server. A name that collides with another's takes about 2⁶⁴ tries to find.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Principal(NonZero<u64>);
 
 impl Principal {
     pub fn named(name: impl Hash) -> Self {
-        static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        Self(NonZero::new(KEY.hash_one(name)).unwrap_or(NonZero::<u64>::MIN))
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(name);
+        Self(NonZero::new(hash).unwrap_or(NonZero::<u64>::MIN))
     }
 
     pub(crate) fn hash_value(self) -> u64 {

@@ -10,6 +10,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use halyard_model::Error;
+use rand::{SeedableRng, rngs::StdRng};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
@@ -27,7 +28,7 @@ const EXCESS: usize = 5;
 const EXCESSIVE: Duration = Duration::from_millis(100);
 /// How long a lane may take to drain, and how many may wait in it however slow the node is.
 const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 256);
-/// The same in an overload. It covers the swings of the rate.
+/// The same in an overload. It covers the swings from one round to the next.
 const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(100), 16);
 /// Only a waiter that came so lately is refused in a newcomer's place, so that refusals stay quick.
 const DISPLACED_WITHIN: Duration = Duration::from_millis(50);
@@ -59,6 +60,7 @@ pub struct Queue {
     served: f64,
     arrivals: u64,
     faded_at: Instant,
+    dice: StdRng,
 }
 
 struct Lane {
@@ -79,19 +81,20 @@ struct Waiter {
 }
 
 impl Queue {
-    pub fn new(now: Instant, first_rate: u32) -> Self {
+    pub fn new(now: Instant, threads: u32, seed: u64) -> Self {
+        let mut dice = StdRng::seed_from_u64(seed);
         let lanes = std::array::from_fn(|_| {
             let (waiting, waiting_work, served, recent, refusals) = Default::default();
             Lane { waiting, waiting_work, served, recent, refusals }
         });
-        let (pace, ranks) = (Pace::new(first_rate), Ranks::new(now));
-        Self { pace, ranks, lanes, served: 0.0, arrivals: 0, faded_at: now }
+        let (pace, ranks) = (Pace::new(threads), Ranks::new(now, &mut dice));
+        Self { pace, ranks, lanes, served: 0.0, arrivals: 0, faded_at: now, dice }
     }
 
     /// Starts the work if the waiters leave room for it.
     pub fn try_start(&mut self, now: Instant, claim: Claim) -> bool {
         self.ranks.age(now);
-        let has_room = self.start_waiters(now);
+        let has_room = self.start_waiters();
         if has_room {
             let lane = lane_of(claim, self.ranks.charge(claim, claim.work.into()));
             self.start(lane, claim);
@@ -110,7 +113,6 @@ impl Queue {
         if self.try_start(now, claim) {
             return Arrival::Started;
         }
-        self.pace.note_held_back(now);
         self.arrivals += 1;
         let rank = self.ranks.charge(claim, claim.work.into());
         let (nth, due) = (lane_of(claim, rank), (now + rank, self.arrivals));
@@ -136,8 +138,8 @@ impl Queue {
     }
 
     pub fn refusal(&mut self, now: Instant, Place(nth, _): Place) -> Error {
-        let pace = Duration::from_secs(1).div_f64(self.pace.rate() * self.share_of(nth));
-        self.lanes[nth].refusals.refuse(now, pace, self.pace.is_at_ease(now))
+        let pace = self.pace.time_for(1.0 / self.share_of(nth));
+        self.lanes[nth].refusals.refuse(now, pace, &mut self.dice)
     }
 
     pub fn withdraw(&mut self, Place(nth, due): Place) {
@@ -158,23 +160,18 @@ impl Queue {
         next.map_or(Duration::ZERO, |((due, _), _)| now.saturating_duration_since(*due))
     }
 
-    /// The probe has come through. Starts the waiters that there is room for, and returns when
-    /// the next probe is due, if one is needed.
-    pub fn end_round(&mut self, now: Instant) -> Option<Instant> {
+    /// The probe has come through. Starts the waiters that there is room for.
+    pub fn end_round(&mut self, now: Instant) {
         let faded = now - std::mem::replace(&mut self.faded_at, now);
         let kept = (-faded.div_duration_f64(MEMORY)).exp();
         self.lanes.iter_mut().for_each(|lane| lane.recent *= kept);
-        if self.next_lane().is_some() {
-            self.pace.note_held_back(now);
-        }
-        let next_probe = self.pace.end_round(now, self.recent() / MEMORY.as_secs_f64());
-        self.start_waiters(now);
-        next_probe
+        self.pace.end_round(now);
+        self.start_waiters();
     }
 
     /// Returns whether there is room for more.
-    fn start_waiters(&mut self, now: Instant) -> bool {
-        while self.pace.has_room(now) {
+    fn start_waiters(&mut self) -> bool {
+        while self.pace.has_room() {
             let Some(nth) = self.next_lane() else { return true };
             let lane = &mut self.lanes[nth];
             let (_, Waiter { claim, call, .. }) = lane.waiting.pop_first().expect("it has waiters");
@@ -189,7 +186,7 @@ impl Queue {
     }
 
     fn start(&mut self, nth: usize, claim: Claim) {
-        self.pace.spend(claim.work.into());
+        self.pace.spend(claim.work);
         self.lanes[nth].recent += f64::from(claim.work);
     }
 
@@ -214,17 +211,17 @@ impl Queue {
 
     fn is_full(&self, now: Instant, nth: usize) -> bool {
         let lane = &self.lanes[nth];
-        let is_overload = lane.refusals.any_within(SHORT_FOR, now) && !self.pace.is_at_ease(now);
-        let ((time, least), rate) = match is_overload {
-            true => (SHORT_BACKLOG, self.pace.rate()),
-            false => (USUAL_BACKLOG, self.pace.rate().max(self.pace.usual_rate())),
-        };
+        let is_overload = lane.refusals.any_within(SHORT_FOR, now);
+        let (time, least) = if is_overload { SHORT_BACKLOG } else { USUAL_BACKLOG };
         // Nobody minds if these are refused in a burst.
         let least = if nth == SIGNALS { SHORT_BACKLOG.1 } else { least };
         // While work of lower classes is still taken, this had better wait than be refused.
         let has_lower = is_overload && self.lanes_in_use().any(|other| other > nth);
         let time = if has_lower { 2 * time } else { time };
-        let is_too_slow = || lane.waiting_work >= rate * self.share_of(nth) * time.as_secs_f64();
+        let is_too_slow = || {
+            let drains_in = self.pace.time_for(lane.waiting_work / self.share_of(nth));
+            drains_in.max(self.pace.round_so_far(now)) >= time
+        };
         lane.waiting.len() >= MOST_WAITING || (lane.waiting.len() >= least && is_too_slow())
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use halyard_model::Error;
+use rand::{RngExt, rngs::StdRng};
 use tokio::time::Instant;
 
 use crate::Claim;
@@ -14,8 +15,6 @@ const DELAY_PER_WORK: Duration = Duration::from_millis(1);
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const SOONEST_RETURN: Duration = Duration::from_secs(1);
 const LATEST_RETURN: Duration = Duration::from_secs(30);
-/// The same, while the node keeps up with ease.
-const LATEST_RETURN_AT_EASE: Duration = Duration::from_secs(2);
 /// An overload that is younger may be a stall, and then its pace says nothing about what follows.
 const YOUNG: Duration = Duration::from_secs(10);
 /// What any node keeps up when nothing hinders it.
@@ -27,17 +26,20 @@ pub struct Ranks {
     /// What principals have lately done or are waiting to do, in each class.
     work: Box<[u32]>,
     halved_at: Instant,
+    /// Odd and secret, so that nobody can choose whose bucket they share.
+    multiplier: u64,
 }
 
 impl Ranks {
-    pub fn new(now: Instant) -> Self {
-        Self { work: vec![0; BUCKETS].into(), halved_at: now }
+    pub fn new(now: Instant, dice: &mut StdRng) -> Self {
+        Self { work: vec![0; BUCKETS].into(), halved_at: now, multiplier: dice.random::<u64>() | 1 }
     }
 
     /// Adds to the work of the claim's principal. The claim lets pass all that come within the result.
     pub fn charge(&mut self, claim: Claim, work: i64) -> Duration {
-        let bucket = claim.principal.hash_value().wrapping_add(claim.class as u64);
-        let sum = &mut self.work[bucket as usize % BUCKETS];
+        let hash = claim.principal.hash_value().wrapping_mul(self.multiplier);
+        let bucket = (hash >> (u64::BITS - BUCKETS.ilog2())) as usize + claim.class as usize;
+        let sum = &mut self.work[bucket % BUCKETS];
         *sum = (i64::from(*sum) + work).clamp(0, u32::MAX.into()) as u32;
         (DELAY_PER_WORK * *sum).min(LONGEST_DELAY)
     }
@@ -72,14 +74,13 @@ impl Refusals {
 
     /// Gives each refusal the next free time, so that however many there are, they return more
     /// slowly than work gets done at this `pace`. Refusing them again would take the node's time.
-    pub fn refuse(&mut self, now: Instant, pace: Duration, is_at_ease: bool) -> Error {
+    pub fn refuse(&mut self, now: Instant, pace: Duration, dice: &mut StdRng) -> Error {
         let going_on = self.any_within(CALM, now).then(|| self.0.take()).flatten();
         let (began, last) = going_on.map_or((now, now), |it| (it.began, it.last_return));
         let pace = if now < began + YOUNG { pace.min(UNHINDERED_PACE) } else { pace };
-        let latest = if is_at_ease { LATEST_RETURN_AT_EASE } else { LATEST_RETURN };
-        let last_return = (last + 4 * pace).clamp(now + SOONEST_RETURN, now + latest);
+        let last_return = (last + 4 * pace).clamp(now + SOONEST_RETURN, now + LATEST_RETURN);
         self.0 = Some(Overload { began, refused_at: now, last_return });
-        let delay = (last_return - now).mul_f64(rand::random_range(0.5..1.0));
+        let delay = (last_return - now).mul_f64(dice.random_range(0.5..1.0));
         Error::Overloaded { retry_after_ms: delay.as_millis() as u64 }
     }
 }

@@ -1,13 +1,19 @@
 //! The queue and the budgets that one node shares out. Nodes in one process share none of them.
+//!
+//! Their time is the runtime's, and all of their randomness comes from the node's seed. So in paused time,
+//! the same seed and the same arrivals give the same waits and refusals.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use halyard_health::Meter;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use crate::{Answering, Gate, bodies::Bodies, drawn::Answers, principal::Allotments};
+use crate::{Budget, Gate, Places, drawn::Answers, principal::Allotments};
 
-/// Requests a second that any worker manages.
-const FIRST_RATE: u32 = 800;
+const BODIES_BYTES: usize = 512 << 20;
+const REPLIES_BYTES: u32 = 512 << 20;
+const REPLIES_PATIENCE: Duration = Duration::from_secs(8);
 
 /// A handle that is free to copy, since each connection has one. What it points to is never freed.
 #[derive(Clone, Copy)]
@@ -18,25 +24,49 @@ pub(crate) struct Shared {
     pub gate: Gate,
     pub allotments: Allotments,
     pub answers: Answers,
-    pub bodies: Bodies,
+    bodies: Places,
+    replies: Budget,
+    dice: Mutex<StdRng>,
 }
 
 impl Default for Resources {
     fn default() -> Self {
-        Self::new(Arc::default())
+        Self::new(Arc::default(), 0)
     }
 }
 
 impl Resources {
-    pub fn new(meter: Arc<Meter>) -> Self {
-        let (allotments, answers, bodies) = Default::default();
-        let gate = Gate::new(FIRST_RATE, Some(meter));
-        Self(Box::leak(Box::new(Shared { gate, allotments, answers, bodies })))
+    /// Clients must not know the `seed`, or they could choose names that are ranked with another's.
+    pub fn new(meter: Arc<Meter>, seed: u64) -> Self {
+        let mut dice = StdRng::seed_from_u64(seed);
+        Self(Box::leak(Box::new(Shared {
+            gate: Gate::new(dice.random(), Some(meter)),
+            allotments: Allotments::default(),
+            answers: Answers::default(),
+            bodies: Places::new(BODIES_BYTES),
+            replies: Budget::new(REPLIES_BYTES, REPLIES_PATIENCE),
+            dice: Mutex::new(dice),
+        })))
+    }
+
+    /// The next of the node's random numbers, such as the seed of a further gate.
+    pub fn draw(self) -> u64 {
+        self.0.dice.lock().random()
+    }
+
+    /// The bytes that request bodies take.
+    pub fn bodies(self) -> &'static Places {
+        &self.0.bodies
+    }
+
+    /// The bytes of large replies to other nodes. Each caller has a budget of its own, but a store has many callers.
+    pub fn replies(self) -> &'static Budget {
+        &self.0.replies
     }
 
     /// The gate holds requests back while woken polls wait for long.
-    pub fn note_answering(self, answering: Answering) {
-        self.0.gate.note_answering(answering);
+    pub fn note_answers_wait(self, wait: Duration) {
+        self.0.gate.note_answers_wait(wait);
     }
 }
 

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use halyard_model::{PartitionId, Result};
 use parking_lot::Mutex;
+use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::Instant;
 
 use crate::{
@@ -19,8 +20,9 @@ const FOLLOWERS: u32 = 16;
 const HEEDED_FOR: Duration = Duration::from_secs(1);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
-pub struct Throttle(Mutex<BTreeMap<(PartitionId, Class), Full>>);
+pub struct Throttle(Mutex<(Lanes, StdRng)>);
+
+type Lanes = BTreeMap<(PartitionId, Class), Full>;
 
 /// A class that a partition has lately refused.
 struct Full {
@@ -36,15 +38,19 @@ struct Full {
 }
 
 impl Throttle {
+    pub fn new(seed: u64) -> Self {
+        Self(Mutex::new((BTreeMap::new(), StdRng::seed_from_u64(seed))))
+    }
+
     pub fn check(&self, partition: PartitionId, claim: Claim) -> Result<()> {
-        let mut partitions = self.0.lock();
+        let (partitions, dice) = &mut *self.0.lock();
         let Some(full) = partitions.get_mut(&(partition, claim.class)) else { return Ok(()) };
         let now = Instant::now();
         full.sent = full.sent.unbounded_shr(full.ranks.age(now));
         let rank = full.ranks.charge(claim, claim.work.into());
         if full.to_refuse > 0 && now < full.refused_at + HEEDED_FOR && rank > full.spares {
             full.to_refuse -= 1;
-            return Err(full.refusals.refuse(now, 2 * HALF_LIFE / full.sent.max(1), false));
+            return Err(full.refusals.refuse(now, 2 * HALF_LIFE / full.sent.max(1), dice));
         }
         full.sent += 1;
         if now > full.refused_at + FORGOTTEN_AFTER {
@@ -54,10 +60,10 @@ impl Throttle {
     }
 
     pub fn note_refusal(&self, partition: PartitionId, claim: Claim) {
-        let (mut partitions, now) = (self.0.lock(), Instant::now());
+        let ((partitions, dice), now) = (&mut *self.0.lock(), Instant::now());
         let full = partitions.entry((partition, claim.class)).or_insert_with(|| {
             let (to_refuse, spares, refusals, sent) = Default::default();
-            let ranks = Ranks::new(now);
+            let ranks = Ranks::new(now, dice);
             Full {
                 first_refused_at: now,
                 refused_at: now,

@@ -97,7 +97,7 @@ impl Cluster {
             roll_calls: roll_calls(&links),
             warmth: Default::default(),
             handed_over: Default::default(),
-            throttle: Default::default(),
+            throttle: halyard_budget::Throttle::new(links.network.resources().draw()),
             meter: Meter::default(),
             heartbeats,
             links,
@@ -179,7 +179,7 @@ impl Cluster {
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let sender = &Sender::new(payer(), voucher);
-        let class = SentClass::new(claim.class, self.format());
+        let class = SentClass::new(claim.class, halyard_budget::patience(), self.format());
         let attempt = |settles| {
             let links = &self.0.links;
             self.across_splits(move || {
@@ -192,6 +192,8 @@ impl Cluster {
         let mut answer = attempt(false).await;
         if answer.is_shed {
             self.0.throttle.note_refusal(owning(), claim);
+        } else {
+            halyard_budget::renew_deadline();
         }
         // A refusal, or a success that changed nothing, leaves no trace that would stop a stray.
         let may_be_overturned = match &answer.reply {

@@ -1,9 +1,9 @@
 //! Commands, queries, and the envelopes in which they reach a partition.
 
-use std::sync::LazyLock;
+use std::{sync::LazyLock, time::Duration};
 
 pub use halyard_budget::Class;
-use halyard_budget::{Claim, Principal, Share};
+use halyard_budget::{Claim, LONGEST_WAIT, Principal, Share};
 use halyard_model::{Commit, CommitNo, Error, Format, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedUserId, ServerName, UserId, owned_user_id, user_id};
@@ -145,22 +145,31 @@ pub struct Write<C> {
     pub command: C,
 }
 
-/// The class of the request that a command serves. Before format 7 this byte was a flag, so
-/// its first two values name no class.
+/// The class of the request that a command serves and, in the higher bits, how much of its wait at
+/// gates it has used. Before format 7 this byte was a flag, so its first two values name no class.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct SentClass(u8);
 
 impl SentClass {
     const FIRST: u8 = 2;
+    const CLASS_BITS: u8 = 3;
+    const STEP: Duration = Duration::from_millis(250);
 
-    pub fn new(class: Class, cluster: Format) -> Self {
-        if cluster >= Format(7) { Self(Self::FIRST + class as u8) } else { Self::default() }
+    /// A command always has one step of `patience` left, so that a round's wait does not refuse it.
+    pub fn new(class: Class, patience: Duration, cluster: Format) -> Self {
+        let used = LONGEST_WAIT.saturating_sub(patience.max(Self::STEP));
+        let steps = used.div_duration_f64(Self::STEP) as u8;
+        let byte = (steps << Self::CLASS_BITS) | (Self::FIRST + class as u8);
+        if cluster >= Format(7) { Self(byte) } else { Self::default() }
     }
 
     pub fn get(self) -> Class {
-        let named =
-            self.0.checked_sub(Self::FIRST).and_then(|nth| Class::ALL.get(usize::from(nth)));
-        named.copied().unwrap_or(Class::Write)
+        let nth = (self.0 % (1 << Self::CLASS_BITS)).checked_sub(Self::FIRST);
+        nth.and_then(|nth| Class::ALL.get(usize::from(nth))).copied().unwrap_or(Class::Write)
+    }
+
+    pub fn patience(self) -> Duration {
+        LONGEST_WAIT.saturating_sub(Self::STEP * (self.0 >> Self::CLASS_BITS).into())
     }
 }
 

@@ -1,6 +1,11 @@
 //! A node's handle for making and serving calls.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    hash::{BuildHasher, RandomState},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::BytesMut;
 use futures::{FutureExt, future::BoxFuture};
@@ -79,7 +84,7 @@ impl Network {
             address: own_address.into(),
             listening_at: Default::default(),
             terms: Terms::new(secret),
-            resources: Resources::new(meter.clone()),
+            resources: Resources::new(meter.clone(), RandomState::new().hash_one(())),
             handlers: Handlers::default(),
             dialogues: Dialogues::default(),
             urgent: Connections::default(),

@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::VecDeque,
     rc::Rc,
 };
 
@@ -11,7 +12,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{sleep, sleep_until};
 
 use super::*;
-use crate::{Access, Class, Principal, Resources, Throttle, admit, charge, take_share};
+use crate::{
+    Access, Class, Principal, Resources, Throttle, Throughput, admit, charge, patience,
+    renew_deadline, take_share,
+};
 
 const CAPACITY: u32 = 1000;
 const REFUSAL: Duration = Duration::from_micros(250);
@@ -44,7 +48,7 @@ impl Node {
         let now = Instant::now();
         let free_at = Arc::new(Mutex::new(now));
         let probed = free_at.clone();
-        let gate = Gate::probing(800, None, Box::new(move || sleep_until(*probed.lock()).boxed()));
+        let gate = Gate::probing(1, None, Box::new(move || sleep_until(*probed.lock()).boxed()));
         Rc::new(Self { gate, began: now, free_at, link })
     }
 
@@ -231,9 +235,8 @@ async fn a_returning_crowd_takes_all_the_time_that_writes_leave_and_no_more() {
             tokio::join!(node.each(0..35, per_s, write), join_all((0..500).map(device)));
         // The devices' ten seconds must come out of the time that writes leave.
         let soonest = before + 10_000 * MS * CAPACITY / (CAPACITY - per_s);
-        let last = slow.into_iter().flatten().max().unwrap();
         assert!(back_at.get() < soonest + 1000 * MS, "{back_at:?}, {soonest:?}");
-        assert!(last < before + 3000 * MS, "{last:?}");
+        assert_eq!(slow.into_iter().flatten().max(), None);
     }
 }
 
@@ -257,22 +260,100 @@ async fn each_class_keeps_its_share_when_all_want_more() {
     join_all(shares.map(check)).await;
 }
 
+/// A node whose writes wake polls. It answers those in batches, as a worker does.
+struct Worker {
+    node: Rc<Node>,
+    woken: RefCell<VecDeque<(usize, Instant)>>,
+    is_woken: RefCell<Vec<bool>>,
+    rng: RefCell<StdRng>,
+}
+
+impl Worker {
+    const FAN_OUT: u32 = 9;
+    const BATCH: usize = 64;
+
+    fn with(devices: usize) -> Self {
+        let (is_woken, rng) = (vec![false; devices].into(), StdRng::seed_from_u64(1).into());
+        Self { node: Node::behind(30 * MS), woken: RefCell::default(), is_woken, rng }
+    }
+
+    /// Nine tenths of its cost come once it has been ordered.
+    async fn write(&self) {
+        sleep_until(self.node.spend(MS / 10) + self.node.link).await;
+        self.wake(Self::FAN_OUT);
+    }
+
+    fn wake(&self, polls: u32) {
+        let mut is_woken = self.is_woken.borrow_mut();
+        for _ in 0..polls {
+            let device = self.rng.borrow_mut().random_range(0..is_woken.len());
+            if !std::mem::replace(&mut is_woken[device], true) {
+                self.woken.borrow_mut().push_back((device, Instant::now()));
+            }
+        }
+    }
+
+    /// Returns the longest wait of a poll.
+    async fn answer_for(&self, seconds: u64) -> Duration {
+        let (mut answered, mut longest) = (Throughput::default(), Duration::ZERO);
+        while self.node.began.elapsed().as_secs() < seconds {
+            let (count, began) = (self.woken.borrow().len().min(Self::BATCH), Instant::now());
+            for (device, woken_at) in self.woken.borrow_mut().drain(..count) {
+                self.is_woken.borrow_mut()[device] = false;
+                longest = longest.max(began - woken_at);
+            }
+            sleep_until(self.node.spend(MS / 10 * count as u32).max(began + MS)).await;
+            answered.note(count as u32, began.elapsed());
+            self.node.gate.note_answers_wait(answered.time_for(self.woken.borrow().len() as f64));
+        }
+        longest
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn deliveries_wait_little_in_an_overload_whose_cost_comes_late() {
-    let node = Node::behind(30 * MS);
-    // Most of a write's cost is in the polls that it wakes, once it has been ordered.
-    let write = async || {
-        sleep_until(node.spend(MS / 10) + node.link).await;
-        sleep_until(node.spend(MS * 9 / 10)).await;
-    };
-    let delivery = async |_| node.spend(Duration::ZERO) - Instant::now();
-    let (_, during, waits) = tokio::join!(
-        node.offer(0..5, 3 * CAPACITY, user, write),
-        node.offer(5..10, 3 * CAPACITY, user, write),
-        node.each(5..10, 200, delivery),
+    // With few devices the answers merge, and the node carries more.
+    for (devices, least_per_s) in [(1_000_000, CAPACITY * 95 / 100), (3000, 3 * CAPACITY / 2)] {
+        let worker = Worker::with(devices);
+        let (node, write) = (&worker.node, async || worker.write().await);
+        let feed = async |_| node.spend(Duration::ZERO) - Instant::now();
+        let (_, during, feed_waits, answers_wait) = tokio::join!(
+            node.offer(0..5, 3 * CAPACITY, user, write),
+            node.offer(5..10, 3 * CAPACITY, user, write),
+            node.each(0..10, 200, feed),
+            worker.answer_for(10),
+        );
+        assert!(served(&during) >= 5 * least_per_s, "{}", served(&during));
+        assert!(feed_waits.iter().max() <= Some(&(120 * MS)), "{:?}", feed_waits.iter().max());
+        assert!(answers_wait < 700 * MS, "{answers_wait:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_answers_without_pause_and_keeps_up_refuses_nothing() {
+    let worker = Worker::with(1500);
+    let (outcomes, ..) = tokio::join!(
+        worker.node.offer(0..15, 700, user, async || worker.write().await),
+        worker.node.each(0..15, 100, async |_| worker.wake(1000)),
+        worker.node.each(0..15, 1, async |nth| worker.node.spend(500 * MS * u32::from(nth == 1))),
+        worker.answer_for(16),
     );
-    assert!(served(&during) >= 5 * CAPACITY * 95 / 100, "{}", served(&during));
-    assert!(waits.iter().max() <= Some(&(120 * MS)), "{:?}", waits.iter().max());
+    assert_eq!(served(&outcomes), 15 * 700);
+    assert!(slowest(&outcomes[5 * 700..]) <= 60 * MS, "{:?}", slowest(&outcomes[5 * 700..]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_host_takes_half_of_its_time_still_uses_the_other_half() {
+    for every in [50 * MS, 200 * MS] {
+        let node = Node::behind(10 * MS);
+        let stalls = (1000 * MS).div_duration_f32(every) as u32;
+        let (outcomes, _) = tokio::join!(
+            node.load(0..20, CAPACITY * 45 / 100),
+            node.each(0..20, stalls, async |_| node.spend(every / 2))
+        );
+        assert_eq!(served(&outcomes), 20 * CAPACITY * 45 / 100);
+        assert!(slowest(&outcomes) <= every + 20 * MS, "{:?}", slowest(&outcomes));
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -302,50 +383,10 @@ async fn a_long_overload_leaves_no_mark_on_the_delays_of_the_next() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn answers_may_wait_and_merge_until_they_are_late() {
-    let node = Node::behind(10 * MS);
-    // Each write of the last second makes woken polls wait a millisecond longer.
-    let write = async || {
-        node.gate.0.queue.lock().pace.answering.wait += MS;
-        sleep(1000 * MS).await;
-        node.gate.0.queue.lock().pace.answering.wait -= MS;
-    };
-    let wait = async |_| node.gate.0.queue.lock().pace.answering.wait;
-    let (easy, _, during, waits) = tokio::join!(
-        node.offer(0..5, 600, user, write),
-        node.offer(5..15, 2000, user, write),
-        node.offer(15..25, 2000, user, write),
-        node.each(15..25, 10, wait),
-    );
-    assert_eq!(served(&easy), 5 * 600);
-    assert!(served(&during) >= 10 * 350, "{}", served(&during));
-    assert!(waits.iter().all(|wait| *wait < 700 * MS), "{waits:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_worker_that_answers_without_pause_and_keeps_up_refuses_nothing() {
-    let batch = 25 * MS;
-    let gate = Gate::probing(800, None, Box::new(move || sleep(3 * batch).boxed()));
-    gate.note_answering(Answering { wait: 150 * MS, batch });
-    let node =
-        Node { gate, began: Instant::now(), free_at: Arc::new(Instant::now().into()), link: MS };
-    // A stall begins a limit, which must not last.
-    let stall = async {
-        sleep(1000 * MS).await;
-        node.gate.note_line(0, 1);
-        sleep(500 * MS).await;
-        node.gate.note_line(1, 0);
-    };
-    let (outcomes, ()) = tokio::join!(node.offer(0..15, 700, user, async || ()), stall);
-    assert_eq!(served(&outcomes), 15 * 700);
-    assert_eq!(slowest(&outcomes[5 * 700..]), Duration::ZERO);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_line_behind_the_gate_counts_as_delay() {
-    let gate = Gate::new(800, None);
+    let gate = Gate::new(1, None);
     gate.note_line(7, 3);
-    assert!(gate.try_enter(user(0)));
+    assert!(gate.try_enter(Claim { work: 1000, ..user(0) }));
     sleep(200 * MS).await;
     assert!(!gate.try_enter(user(1)));
     assert!(gate.try_enter(of_class(Class::Delivery)(1)));
@@ -370,7 +411,7 @@ async fn through(workers: &[Throttle], nth: u32, partition: &Node, claim: Claim)
 async fn workers_refuse_for_a_full_partition_which_then_keeps_its_goodput() {
     for count in [2, 80] {
         let node = Node::behind(10 * MS);
-        let workers: Vec<_> = (0..count).map(|_| Throttle::default()).collect();
+        let workers: Vec<_> = (0..count).map(Throttle::new).collect();
         let write = async |nth| through(&workers, nth, &node, user(nth)).await;
         let (_, during, _, after) = tokio::join!(
             node.each(0..5, 4 * CAPACITY, write),
@@ -387,7 +428,7 @@ async fn workers_refuse_for_a_full_partition_which_then_keeps_its_goodput() {
 #[tokio::test(start_paused = true)]
 async fn workers_that_refuse_for_a_hot_room_pass_on_the_other_rooms_writes() {
     let node = Node::behind(10 * MS);
-    let workers: Vec<_> = (0..80).map(|_| Throttle::default()).collect();
+    let workers: Vec<_> = (0..80).map(Throttle::new).collect();
     let hot = async |nth| through(&workers, nth, &node, user(0)).await;
     let quiet = async |nth| through(&workers, nth, &node, user(nth)).await;
     let (_, others) = tokio::join!(node.each(0..8, 3000, hot), node.each(4..8, 400, quiet));
@@ -436,8 +477,7 @@ async fn a_flooder_and_then_signals_are_refused_before_messages() {
         node.load(5..10, 800),
         node.offer(5..10, 3000, signal, async || node.serve().await),
     );
-    // Nothing tells the first two from the last of the flood, which came just before them.
-    assert_eq!(served(&messages[2..]), 5 * 800 - 2);
+    assert_eq!(served(&messages), 5 * 800);
     assert!(served(&signals) < 5 * 400);
 }
 
@@ -464,4 +504,33 @@ async fn one_principals_heavy_requests_go_one_at_a_time_and_others_pass_them() {
         assert!(heavy.iter().max() >= Some(&(300 * MS)), "{heavy:?}");
         assert!(other < 200 * MS);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_waits_for_five_seconds_at_all_of_its_gates_together() {
+    let (resources, partition) = (Resources::default(), Gate::new(1, None));
+    for gate in [&resources.0.gate, &partition] {
+        gate.note_line(0, 1);
+        assert!(gate.try_enter(Claim { work: 1000, ..user(0) }));
+    }
+    let request = async {
+        let began = Instant::now();
+        assert_eq!(admit(user(1)).await, Ok(true));
+        assert!(partition.enter_within(user(1), patience()).await.is_err());
+        assert_eq!(began.elapsed(), LONGEST_WAIT);
+        renew_deadline();
+        assert_eq!(patience(), LONGEST_WAIT);
+    };
+    let worker_moves_on = sleep(3000 * MS).map(|()| resources.0.gate.note_line(1, 0));
+    tokio::join!(resources.on_a_tab(request), worker_moves_on);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_seed_gives_the_same_refusals() {
+    let play = async || {
+        let node = Node::behind(10 * MS);
+        node.each(0..2, 4 * CAPACITY, async |nth| node.call(user(nth % 5000)).await).await
+    };
+    let (first, second) = (play().await, play().await);
+    assert!(first == second && first.iter().any(Result::is_err));
 }

@@ -5,14 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use halyard_budget::Holding;
 use halyard_cluster::{Cluster, unless};
 use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Replier, Verbatim};
-use tokio::{
-    sync::{OwnedSemaphorePermit, oneshot},
-    time::timeout,
-};
+use tokio::{sync::oneshot, time::timeout};
 
 /// By then the caller has gone, and the call would only fill its connection.
 const LONGEST_WAIT_FOR_JOBS: Duration = Duration::from_secs(10);
@@ -31,7 +29,7 @@ pub enum Caller {
     Node {
         call: Call,
         /// Among the partition's unanswered commands.
-        _place: OwnedSemaphorePermit,
+        _place: Holding,
     },
 }
 

@@ -3,13 +3,13 @@
 
 use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
-use halyard_budget::Gate;
+use halyard_budget::{Gate, Places};
 use halyard_cluster::Cluster;
 use halyard_model::{ClusterMap, CommitNo, Error, PartitionId, Placement, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Group, GroupId, Leadership, Member, Members};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use super::{
     Store,
@@ -24,8 +24,6 @@ use crate::{Rows, view::Translations};
 
 /// Commands that one partition has taken in and not yet answered.
 const UNANSWERED_MAX: usize = 8192;
-/// Commands a second that any partition manages. A new leader knows no better.
-const FIRST_RATE: u32 = 3000;
 /// How long a reader waits for this replica to catch up, before it is sent to another.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
 const PAUSE_BEFORE_LEADING_AGAIN: Duration = Duration::from_millis(20);
@@ -37,7 +35,7 @@ pub(super) struct Hosted {
     pub applied: watch::Receiver<Readable>,
     /// Present while this node leads. `unanswered` bounds it.
     pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
-    pub unanswered: Arc<Semaphore>,
+    pub unanswered: Places,
     pub gate: Gate,
     pub findings: Findings,
     pub translations: Translations,
@@ -77,11 +75,6 @@ impl Hosted {
         if let Some(inbox) = &*self.inbox.read() {
             drop(inbox.send(task));
         }
-    }
-
-    /// How many commands are waiting for their reply.
-    pub fn writers(&self) -> usize {
-        UNANSWERED_MAX - self.unanswered.available_permits()
     }
 
     pub fn rows(&self, upto: CommitNo) -> Rows {
@@ -180,12 +173,10 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool
     let (publish, applied) = watch::channel(Readable::default());
     let ledger = Ledger::new(&store.0.builder, id, publish);
     let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
-    let unanswered = Arc::new(Semaphore::new(UNANSWERED_MAX));
-    let ((inbox, findings), gate) = (
-        Default::default(),
-        Gate::new(FIRST_RATE, Some(store.0.cluster.network().meter().clone())),
-    );
-    let (translations, migrating) = Default::default();
+    let unanswered = Places::new(UNANSWERED_MAX);
+    let network = store.0.cluster.network();
+    let gate = Gate::new(network.resources().draw(), Some(network.meter().clone()));
+    let (inbox, findings, translations, migrating) = Default::default();
     let hosted = Arc::new(Hosted {
         id,
         group,

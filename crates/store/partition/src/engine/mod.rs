@@ -88,7 +88,7 @@ impl Builder {
             unawaited: Mutex::default(),
             bodies: BodyCache::default(),
             memos: MemoCache::default(),
-            threads: Threads::default(),
+            threads: Threads::new(cluster.network().resources().draw()),
         }));
         store.0.builder.mounts.iter().for_each(|mount| mount(&store));
         audit::serve(&store);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use halyard_budget::{Budget, Claim, Class, Principal, Share, contain};
+use halyard_budget::{Claim, Class, Principal, Resources, Share, contain};
 use halyard_model::{Era, Error, Position};
 use halyard_protocol::{
     Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
@@ -33,16 +33,13 @@ const QUICK_QUERY: Duration = Duration::from_millis(1);
 /// As built and as encoded.
 const REPLY_COPIES: usize = 2;
 
-/// Each caller has a budget of its own, but a store has many callers.
-static LARGE_REPLIES: Budget = Budget::new(512 << 20, Duration::from_secs(8));
-
 fn count_refusal() {
     metrics::counter!("halyard_partition_overloaded_total").increment(1);
 }
 
 pub(super) fn overloaded() -> Error {
     count_refusal();
-    Error::Overloaded { retry_after_ms: rand::random_range(250..750) }
+    halyard_budget::overloaded()
 }
 
 pub(crate) fn serve_command<C: Command>(store: &Store) {
@@ -60,24 +57,28 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
         let claim = write.command.claim(write.class.get());
         let (store, decide) = (serving.clone(), decide.clone());
         if seen.is_none_or(|(era, at)| hosted.admits(era, at)) && hosted.gate.try_enter(claim) {
-            return take_in(store, &hosted, write, decide, call);
+            return take_in(store, &hosted, claim, write, decide, call);
         }
-        let go_on = move |store, hosted: &_, call| take_in(store, hosted, write, decide, call);
-        enter_later(store, hosted, (seen, claim), call, Box::new(go_on));
+        let entrant = Entrant { seen, claim, patience: write.class.patience() };
+        let go_on =
+            move |store, hosted: &_, call| take_in(store, hosted, claim, write, decide, call);
+        enter_later(store, hosted, entrant, call, Box::new(go_on));
     });
+}
+
+/// What decides whether a command gets in.
+struct Entrant {
+    /// The place in the log that it names.
+    seen: Option<(Era, Position)>,
+    claim: Claim,
+    patience: Duration,
 }
 
 type GoOn = Box<dyn FnOnce(Store, &Arc<Hosted>, Call) + Send>;
 
-fn enter_later(
-    store: Store,
-    hosted: Arc<Hosted>,
-    (seen, claim): (Option<(Era, Position)>, Claim),
-    call: Call,
-    go_on: GoOn,
-) {
+fn enter_later(store: Store, hosted: Arc<Hosted>, entrant: Entrant, call: Call, go_on: GoOn) {
     tokio::spawn(async move {
-        match wait_to_enter(&store, &hosted, seen, claim).await {
+        match wait_to_enter(&store, &hosted, entrant).await {
             Ok(()) => go_on(store, &hosted, call),
             Err(why) => call.decline(why),
         }
@@ -88,24 +89,24 @@ fn enter_later(
 async fn wait_to_enter(
     store: &Store,
     hosted: &Arc<Hosted>,
-    seen: Option<(Era, Position)>,
-    claim: Claim,
+    Entrant { seen, claim, patience }: Entrant,
 ) -> Result<(), Declined> {
     if let Some((era, position)) = seen {
         hosted.audit_if_unknown(store, era, position).await?;
     }
-    let entered = hosted.gate.enter(claim).await;
+    let entered = hosted.gate.enter_within(claim, patience).await;
     entered.map(drop).inspect_err(|_| count_refusal()).map_err(Declined::Shed)
 }
 
 fn take_in<C: Command>(
     store: Store,
     hosted: &Arc<Hosted>,
+    claim: Claim,
     Write { request, settles, stamp, sender, command, .. }: Write<C>,
     decide: Decide<C>,
     call: Call,
 ) {
-    let Ok(place) = hosted.unanswered.clone().try_acquire_owned() else {
+    let Ok(place) = hosted.unanswered.take(claim.principal, 1) else {
         return call.decline(Declined::Failed(overloaded()));
     };
     let inbox = match inbox(hosted) {
@@ -143,14 +144,11 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
         async move {
             let (hosted, started) = (store.led(partition)?, Instant::now());
             let work = commands.len() as u32;
-            let claim =
-                Claim { principal: Principal::named(C::NAME), class: Class::Background, work };
+            let principal = Principal::named("imports");
+            let claim = Claim { principal, class: Class::Background, work };
             hosted.gate.enter(claim).await.map_err(|_| Declined::Failed(overloaded()))?;
-            // Half of the places stay for other commands.
-            let admitted = hosted.unanswered.try_acquire_many(work).ok();
-            let _admitted = admitted
-                .filter(|_| hosted.unanswered.available_permits() >= hosted.writers())
-                .ok_or_else(|| Declined::Failed(overloaded()))?;
+            let places = hosted.unanswered.take(principal, commands.len());
+            let _places = places.map_err(|_| Declined::Failed(overloaded()))?;
             let task = |command: C| {
                 let ((caller, reply), decide) = (Caller::task(), decide.clone());
                 let task = Task {
@@ -231,7 +229,8 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             {
                 reply.flatten()
             } else {
-                let share = set_aside(allowance).await.map_err(Declined::Failed)?;
+                let resources = store.0.cluster.network().resources();
+                let share = set_aside(resources, allowance).await.map_err(Declined::Failed)?;
                 let read = move |view: View| measure(&view, answer(&view, query), allowance, share);
                 let observed = move || match waits {
                     Some(waits) => waits.observe(|| read(view())),
@@ -245,11 +244,14 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
     });
 }
 
-async fn set_aside(allowance: Allowance) -> Result<Option<Box<Share<'static>>>, Error> {
+async fn set_aside(
+    resources: Resources,
+    allowance: Allowance,
+) -> Result<Option<Box<Share<'static>>>, Error> {
     if !allowance.is_raised {
         return Ok(None);
     }
-    let mut share = Box::new(LARGE_REPLIES.share());
+    let mut share = Box::new(resources.replies().share());
     share.raise_to(REPLY_COPIES * allowance.bytes).await?;
     Ok(Some(share))
 }

@@ -3,7 +3,13 @@
 //! A delivery may need a query, such as a quiet room's first unread count. So clients' reads,
 //! catch-ups and loads pass a gate, which slows them while queries or the store's threads are late.
 
-use std::{num::NonZero, sync::Arc};
+use std::{
+    num::NonZero,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use halyard_budget::{Claim, Class, Gate, Principal};
 use halyard_model::{Error, Result};
@@ -22,8 +28,6 @@ const CORES_PER_LONG_QUERY: usize = 4;
 /// Enough for 3,000 commands a second that each wait for 5 ms.
 const WAITING_COMMANDS_PER_CORE: usize = 16;
 const WAITING_COMMANDS_MAX: usize = 128;
-/// Short reads a second that any store manages.
-const FIRST_RATE: u32 = 5000;
 /// In short reads.
 const WORK_OF_A_BATCH: u32 = 32;
 
@@ -43,6 +47,7 @@ pub struct Threads {
 }
 
 pub struct Readers {
+    arrivals: AtomicU64,
     admitted: Semaphore,
     running: Arc<Semaphore>,
     in_place: InPlace,
@@ -62,18 +67,19 @@ enum Role {
     Loads(Gate),
 }
 
-impl Default for Threads {
-    fn default() -> Self {
+impl Threads {
+    pub fn new(seed: u64) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = cores.max(THREADS_MIN);
         let readers = |threads| Readers {
+            arrivals: AtomicU64::new(0),
             admitted: Semaphore::new(READS_WAITING_MAX),
             running: Arc::new(Semaphore::new(threads)),
             in_place: InPlace::new(cores, 1.0),
             waits: Arc::default(),
             role: Role::Apart,
         };
-        let gate = Gate::new(FIRST_RATE, None);
+        let gate = Gate::new(seed, None);
         Self {
             queries: Readers { role: Role::GoesFirst(gate.clone()), ..readers(threads) },
             giving_way: Readers {
@@ -95,7 +101,7 @@ impl Readers {
         let admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
         // Workers have shared their reads out among users already, so here they go in order.
         let claim = |work| Claim {
-            principal: Principal::named(rand::random::<u64>()),
+            principal: Principal::named(self.arrivals.fetch_add(1, Relaxed)),
             class: Class::Read,
             work,
         };
@@ -152,27 +158,30 @@ impl Readers {
 mod tests {
     use std::time::Duration;
 
-    use futures::FutureExt;
-    use tokio::time::sleep;
+    use tokio::time::timeout;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_crowds_reads_are_held_only_while_a_query_waits_for_long() {
-        let threads = Threads::default();
-        let is_held = |readers: &Readers| readers.admit().now_or_never().is_none();
-        for (waited_ms, crowds) in
-            [(10, &threads.batches), (300, &threads.batches), (300, &threads.giving_way)]
-        {
+    async fn a_crowds_reads_are_held_only_while_a_query_waits() {
+        let threads = Threads::new(1);
+        // It tries for 10 ms, so that rounds can end.
+        let count_let_in = async |readers: &Readers| {
+            let mut count = 0;
+            while count < 1000 && timeout(Duration::from_millis(10), readers.admit()).await.is_ok()
+            {
+                count += 1;
+            }
+            count
+        };
+        for crowds in [&threads.batches, &threads.giving_way] {
+            assert_eq!(count_let_in(crowds).await, 1000);
             let query = threads.queries.queued(|| ());
-            assert!(!is_held(crowds));
-            sleep(Duration::from_millis(waited_ms)).await;
-            assert!(!is_held(&threads.queries) && !is_held(&threads.bodies));
-            assert_eq!(is_held(crowds), waited_ms > 10);
+            assert!(count_let_in(crowds).await <= 64);
+            assert_eq!(count_let_in(&threads.queries).await, 1000);
+            assert_eq!(count_let_in(&threads.bodies).await, 1000);
             query();
-            sleep(Duration::from_secs(1)).await;
-            assert!(!is_held(crowds));
-            sleep(Duration::from_secs(1)).await;
+            assert_eq!(count_let_in(crowds).await, 1000);
         }
     }
 }

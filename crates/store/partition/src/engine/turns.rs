@@ -12,10 +12,8 @@ use halyard_budget::Gate;
 use halyard_model::Result;
 use halyard_protocol::{Command, absences::AwaitTurns};
 
-use super::{callers::Caller, serve::overloaded};
+use super::callers::Caller;
 use crate::Txn;
-
-const WAITING_PER_OWNER_MAX: usize = 2048;
 
 type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
 
@@ -56,9 +54,6 @@ impl Turns {
             Entry::Vacant(vacant) => {
                 self.ready.push_back(task.owner.clone());
                 vacant.insert([task].into());
-            }
-            Entry::Occupied(tasks) if tasks.get().len() >= WAITING_PER_OWNER_MAX => {
-                task.caller.answer(Err(overloaded()));
             }
             Entry::Occupied(mut tasks) => tasks.get_mut().push_back(task),
         }
