@@ -28,14 +28,14 @@ const AT_EASE: f32 = 0.5;
 const NEARLY_FULL: f32 = 0.8;
 /// Writers a second, below which there are no beats, and above which they are full.
 const QUIET_RATE: f32 = 500.0;
-const FULL_RATE: f32 = 3000.0;
+const FULL_RATE: f32 = 1500.0;
 /// Fewer nodes make fewer packets of each write, and so stay quiet for longer, up to this.
 const QUIET_RATE_OF_FEW: f32 = 1000.0;
 const COUNTED_EVERY: Duration = Duration::from_millis(250);
 const MEMORY: Duration = Duration::from_millis(500);
 /// Each change of the period shifts the beats, and costs some changes a further wait.
 const STEP: Duration = Duration::from_millis(2);
-/// At the full rate on one worker, one writer in twenty is taken for another.
+/// At the full rate on one worker, one writer in forty is taken for another.
 const BUCKETS: usize = 1 << 14;
 
 /// Counts the writers that the log has yet to be told of.
@@ -112,7 +112,7 @@ mod tests {
 
     #[test]
     fn the_period_follows_the_load_and_not_what_came_before() {
-        let up = [(100, 0.9), (1130, 0.1), (9000, 0.3), (9000, 0.9)];
+        let up = [(100, 0.9), (750, 0.1), (9000, 0.3), (9000, 0.9)];
         let spells = [0, 1, 2, 3, 2, 1, 0].map(|nth| (100_000, up[nth].0, up[nth].1));
         assert_eq!(periods(120, spells), [0, 10, 20, 32, 20, 10, 0]);
     }
@@ -120,7 +120,7 @@ mod tests {
     #[test]
     fn few_nodes_beat_faster_and_a_lone_one_not_at_all_however_full() {
         let spells = [(100_000, 900, 0.1), (100_000, 9000, 0.3), (100_000, 9000, 0.9)];
-        let expected = [[0, 0, 0], [0, 12, 20], [8, 20, 32]];
+        let expected = [[0, 0, 0], [0, 12, 20], [12, 20, 32]];
         assert_eq!([1, 8, 20].map(|nodes| periods(nodes, spells)), expected);
     }
 
