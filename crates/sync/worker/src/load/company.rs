@@ -75,10 +75,10 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
     }
 }
 
-/// A room of unknown size goes last.
+/// A room of unknown size ends it.
 fn next_batch(unread: &mut BTreeMap<u64, Weak<Room>>) -> Vec<Arc<Room>> {
     let (mut batch, mut members) = (Vec::new(), 0);
-    while batch.len() < if crate::lab::on(5) { ROOMS_AT_ONCE } else { 1 }
+    while batch.len() < ROOMS_AT_ONCE
         && members < MEMBERS_AT_ONCE
         && let Some((_, room)) = unread.pop_first()
     {

@@ -87,3 +87,23 @@ async fn a_worker_that_has_read_ahead_agrees_with_one_that_asks() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn small_rooms_are_read_in_batches_and_each_once() {
+    const ROOMS: usize = 200;
+    let world = World::new();
+    world.lock().read_ahead_delay = Some(Duration::ZERO);
+    let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
+    ann.sync(&worker).await;
+    sleep(Duration::from_secs(60)).await;
+    let (before, mut totals) = (world.lock().reads_ahead, BTreeSet::new());
+    for nth in 0..ROOMS {
+        world.send(&format!("r{nth}"), [encryption(), member("ann", "join")]);
+    }
+    for _ in 0..2000 {
+        sleep(Duration::from_millis(10)).await;
+        totals.insert(world.lock().reads_ahead - before);
+    }
+    assert_eq!(totals.last(), Some(&ROOMS));
+    assert!(totals.len() < ROOMS / 8, "{totals:?}");
+}
