@@ -41,7 +41,7 @@ pub struct Published {
 #[derive(Default)]
 struct Awaiting {
     polls: Vec<(Ticket, Waker)>,
-    /// The latest ticket whose unhurried fence has ended, well or not.
+    /// The latest ticket whose fence has passed, or whose unhurried one has failed.
     ended: u64,
 }
 
@@ -111,7 +111,7 @@ impl Published {
         self.end_waits(ticket);
     }
 
-    /// Also wakes it if the fence fails. Returns false, having done nothing, if either has happened.
+    /// Or when the fence has failed. Returns false, having done nothing, if either has happened already.
     pub fn wake_when_passed(&self, ticket: Ticket, waker: &Waker) -> bool {
         let mut awaiting = self.awaiting.lock();
         let waits = awaiting.ended < ticket.0;

@@ -2,10 +2,13 @@
 //!
 //! [`Worker::look`] never waits, and answers or parks nearly every poll. So a parked poll is only a
 //! [`Poller`], and needs no task. Where something must be waited for or read, [`Worker::attempt`] does that.
+//!
+//! The poll that follows a whole answer parks with no look at its user, unless they have been woken since.
 
 use std::{
     future::poll_fn,
     pin::Pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
     task::{self, Waker},
 };
 
@@ -13,7 +16,7 @@ use halyard_answer::{Body, SyncToken};
 use halyard_model::{AccessToken, Position, Result};
 use metrics::Gauge;
 
-use super::{attempt::Outcome, poll::Poll, sliding::Sliding};
+use super::{attempt::Outcome, poll::Poll, sliding::Sliding, usual::Usual};
 use crate::{
     Backend, SyncParams, Worker,
     cache::{
@@ -24,15 +27,18 @@ use crate::{
     published::Ticket,
 };
 
-/// Each call about one poll must name the same access token and parameters.
+/// Each call about one poll must name the same access token and parameters. The next poll may differ
+/// only in its `since` and its `sliding`.
 pub struct Poller {
-    /// Kept for the next poll, which must be of the same user.
+    /// Kept for the next poll.
     listener: Option<Listener>,
     ticket: Ticket,
+    /// After a whole answer, that answer's.
     token: Result<Option<SyncToken>>,
     sliding: Option<Sliding>,
     shows_rooms: bool,
     must_answer: bool,
+    has_awaited_fence: bool,
     /// There has been nothing to say up to here.
     quiet_upto: Position,
     /// The user's count of wake-ups just before that was last found.
@@ -57,6 +63,7 @@ impl Default for Poller {
             sliding: None,
             shows_rooms: true,
             must_answer: false,
+            has_awaited_fence: false,
             quiet_upto: Position(0),
             quiet_at: None,
             parked: None,
@@ -117,18 +124,25 @@ impl<B: Backend> Worker<B> {
     /// A request has arrived.
     pub fn begin(&self, poller: &mut Poller, params: &SyncParams) {
         let (tokens, since) = (self.tokens(), params.since());
-        (poller.sliding, poller.token) = match &params.sliding {
+        let (sliding, token) = match &params.sliding {
             Some(request) => {
                 let (sliding, token) = Sliding::new(tokens, request.clone(), since);
                 (Some(sliding), token)
             }
             None => (None, since.map(|text| tokens.parse_sync(text)).transpose()),
         };
-        let sliding = poller.sliding.as_ref();
-        poller.shows_rooms = sliding.is_none_or(Sliding::shows_rooms);
-        poller.must_answer = params.full_state || sliding.is_some_and(Sliding::asks_for_more);
-        poller.ticket = self.0.published.ticket();
-        (poller.quiet_upto, poller.quiet_at, poller.parked) = (Position(0), None, None);
+        let request = |it: &Option<Sliding>| it.as_ref().map(|it| Arc::as_ptr(&it.request));
+        let follows_answer = poller.parked.is_none()
+            && token == poller.token
+            && request(&sliding) == request(&poller.sliding);
+        if !(follows_answer && poller.quiet_at.is_some()) {
+            (poller.quiet_upto, poller.quiet_at) = (Position(0), None);
+        }
+        poller.shows_rooms = sliding.as_ref().is_none_or(Sliding::shows_rooms);
+        poller.must_answer =
+            params.full_state || sliding.as_ref().is_some_and(Sliding::asks_for_more);
+        (poller.sliding, poller.token, poller.ticket) = (sliding, token, self.0.published.ticket());
+        (poller.parked, poller.has_awaited_fence) = (None, false);
     }
 
     /// Once the poll is parked, `waker` is woken whenever there may be something to say.
@@ -146,24 +160,45 @@ impl<B: Backend> Worker<B> {
         listener.listen(waker, poller.shows_rooms);
         let user = &*poller.listener.as_ref().expect("it has just been used").user;
         let wakes = poller.wakes(user);
-        if poller.quiet_at == Some(wakes) && !poller.must_answer {
+        let may_park = || {
+            access.check_expiry().is_ok()
+                && !(self.0.is_stalled.load(Relaxed) || user.polls.are_owed_signals())
+        };
+        if poller.quiet_at.take() == Some(wakes)
+            && !poller.must_answer
+            && (poller.parked.is_some() || may_park())
+        {
+            self.park(poller, poller.quiet_upto, wakes);
             return Look::Parked;
         }
         let poll = self.poll(poller, access, params);
-        let outcome =
-            access.check_expiry().ok().and_then(|()| poll.at_once(user, poller.quiet_upto));
-        match outcome {
-            Some(Outcome::Answer(body)) => {
+        match access.check_expiry().ok().and_then(|()| poll.as_usual(user, poller.quiet_upto)) {
+            Some(Usual { outcome: Outcome::Answer(body), caught_up }) => {
                 poll.note_sighting(user);
                 poller.parked = None;
+                if let Some(token) = caught_up {
+                    (poller.quiet_upto, poller.quiet_at) = (token.position, Some(wakes));
+                    poller.token = Ok(Some(token));
+                }
                 Look::Answer(body)
             }
-            Some(Outcome::Quiet { upto, .. }) => {
+            Some(Usual { outcome: Outcome::Quiet { upto, .. }, .. }) => {
                 self.park(poller, upto, wakes);
                 Look::Parked
             }
+            None if self.awaits_fence(poller, waker) => Look::Parked,
             None => Look::NeedsAttempt,
         }
+    }
+
+    /// An attempt would begin by waiting for the fence, after which most polls need none. On a busy
+    /// worker that fence leaves on the beat however it is asked for, so the poll waits for it without a task.
+    fn awaits_fence(&self, poller: &mut Poller, waker: &Waker) -> bool {
+        matches!(poller.token, Ok(Some(_)))
+            && !std::mem::replace(&mut poller.has_awaited_fence, true)
+            && self.is_in_bursts()
+            && self.0.backend.has_beats()
+            && self.0.published.wake_when_passed(poller.ticket, waker)
     }
 
     /// `None` if there is nothing to say yet. The poll must then be [looked at](Self::look) again.

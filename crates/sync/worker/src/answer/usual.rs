@@ -9,7 +9,8 @@
 use std::sync::{Arc, LazyLock, atomic::Ordering::Relaxed};
 
 use halyard_answer::{
-    Few, Filter, Lately, Prepared, Response, Shown, ShownTyping, SyncToken, Talk, Update, Viewer,
+    Body, Few, Filter, Lately, Prepared, Response, Shown, ShownTyping, SyncToken, Talk, Update,
+    Viewer,
     sliding::{Answer, Claim, Claims, Labels, ListState, Placing, Window},
 };
 use halyard_model::{Frontier, Membership, Position, ToDeviceMessage, Unread};
@@ -31,6 +32,13 @@ use crate::{
 const MOST_ROOMS: usize = 8;
 const MOST_TO_DEVICE_BYTES: usize = 32 << 10;
 
+pub struct Usual {
+    pub outcome: Outcome,
+    /// The token of an answer that has left nothing untold. A poll with that has nothing to hear until
+    /// its user is woken.
+    pub caught_up: Option<SyncToken>,
+}
+
 /// An answer's range, and what the account has for it.
 struct Outset<'a, 'r> {
     user: &'a User,
@@ -51,6 +59,10 @@ struct Opened<'a> {
 
 impl<B: Backend> Poll<'_, B> {
     pub fn at_once(&self, user: &User, quiet_upto: Position) -> Option<Outcome> {
+        Some(self.as_usual(user, quiet_upto)?.outcome)
+    }
+
+    pub fn as_usual(&self, user: &User, quiet_upto: Position) -> Option<Usual> {
         let Ok(Some(token @ SyncToken { typing: ShownTyping::Listed(_), .. })) = self.token else {
             return None;
         };
@@ -61,7 +73,7 @@ impl<B: Backend> Poll<'_, B> {
         let is_known =
             frontier.vouches_for(token.era, token.position) && token.position <= frontier.position;
         (is_known && (is_fenced || !self.must_answer) && !self.params.full_state).then_some(())?;
-        let outcome = user.if_settled(frontier.position, |account, all, loaded_at| {
+        let usual = user.if_settled(frontier.position, |account, all, loaded_at| {
             let cursor = self.receipt().map_or(0, |it| it.to_device);
             let acknowledges =
                 cursor > account.device_with(&self.access.hash)?.inbox.acknowledged();
@@ -86,11 +98,11 @@ impl<B: Backend> Poll<'_, B> {
                 Some(sliding) => self.slide_as_usual(sliding, outset),
             }
         })?;
-        if matches!(outcome, Outcome::Answer(_)) {
+        if matches!(usual.outcome, Outcome::Answer(_)) {
             self.shared.counters.answers.increment(1);
             self.shared.counters.usual_answers.increment(1);
         }
-        Some(outcome)
+        Some(usual)
     }
 
     fn usual_messages(&self, own: &mut Own<'_>) -> Option<Vec<ToDeviceMessage>> {
@@ -101,7 +113,7 @@ impl<B: Backend> Poll<'_, B> {
         (bytes <= MOST_TO_DEVICE_BYTES).then(|| std::mem::take(messages))
     }
 
-    fn sync_as_usual(&self, outset: Outset) -> Option<Outcome> {
+    fn sync_as_usual(&self, outset: Outset) -> Option<Usual> {
         let Outset { user, frontier, own, changes, is_fenced, .. } = outset;
         let (filter, typing) = (&own.filter.as_ref()?.filter, &changes.typing);
         let (terms, mut opened) = (filter.terms()?, Few::new());
@@ -132,11 +144,12 @@ impl<B: Backend> Poll<'_, B> {
             next_batch: own.next_token(frontier, own.cursor_after(&outset.messages), shown),
             key_counts: &own.key_counts.value,
         };
+        let has_messages = !outset.messages.is_empty();
         let body = response.render(Update::of(outset.messages), &talk, self.params.gzip);
-        Some(Outcome::Answer(body))
+        Some(Usual::answer(body, response.next_batch, has_messages))
     }
 
-    fn slide_as_usual(&self, sliding: &Sliding, outset: Outset) -> Option<Outcome> {
+    fn slide_as_usual(&self, sliding: &Sliding, outset: Outset) -> Option<Usual> {
         static NO_FILTER: LazyLock<Filter> = LazyLock::new(Filter::default);
         let Sliding { request, connection, .. } = sliding;
         let Outset { user, frontier, own, changes, is_fenced, .. } = outset;
@@ -174,6 +187,7 @@ impl<B: Backend> Poll<'_, B> {
         }
         self.may_answer(is_fenced).then_some(())?;
         let shown = typing.after(Talk::sent_typing(&talk), opened.iter().flat_map(Opened::notices));
+        let has_messages = !outset.messages.is_empty();
         let answer = Answer {
             request,
             question,
@@ -186,17 +200,26 @@ impl<B: Backend> Poll<'_, B> {
             typing_ended,
             placing,
         };
-        Some(Outcome::Answer(answer.render(&lists, &talk, self.params.gzip)))
+        let body = answer.render(&lists, &talk, self.params.gzip);
+        Some(Usual::answer(body, answer.token, has_messages))
     }
 
-    fn park_as_usual(&self, frontier: &Frontier) -> Option<Outcome> {
-        let quiet = Outcome::Quiet { upto: frontier.position, may_park: true };
-        (!self.shared.is_stalled.load(Relaxed)).then_some(quiet)
+    fn park_as_usual(&self, frontier: &Frontier) -> Option<Usual> {
+        let outcome = Outcome::Quiet { upto: frontier.position, may_park: true };
+        (!self.shared.is_stalled.load(Relaxed)).then_some(Usual { outcome, caught_up: None })
     }
 
     /// A poll whose time is up must not be told "nothing changed" by a worker that cannot know.
     fn may_answer(&self, is_fenced: bool) -> bool {
         is_fenced && !(self.must_answer && self.shared.backend.is_silent())
+    }
+}
+
+impl Usual {
+    /// To-device messages come a page at a time, and the next poll acknowledges them.
+    fn answer(body: Body, token: SyncToken, has_messages: bool) -> Self {
+        let is_whole = !has_messages && matches!(token.typing, ShownTyping::Listed(_));
+        Self { outcome: Outcome::Answer(body), caught_up: is_whole.then_some(token) }
     }
 }
 

@@ -72,6 +72,10 @@ impl Polls {
         self.signals_due.fetch_min(moment, SeqCst) > moment
     }
 
+    pub fn are_owed_signals(&self) -> bool {
+        self.signals_due.load(SeqCst) != NEVER
+    }
+
     pub fn are_owed_signals_by(&self, moment: u64) -> bool {
         self.signals_due.load(SeqCst) <= moment
     }

@@ -54,13 +54,25 @@ impl Connection {
 
     /// `None` if the poll is parked.
     fn look(&mut self) -> Option<Value> {
-        let access = AccessToken::parse(&self.client.access_token).unwrap();
-        let waker = Waker::from(self.wakes.clone());
-        match self.worker.look(&mut self.poller, &access, &self.client.params, &waker) {
+        match self.try_look() {
             Look::Answer(body) => Some(parse(&body)),
             Look::Parked => None,
             Look::NeedsAttempt => panic!("it needs a task"),
         }
+    }
+
+    fn try_look(&mut self) -> Look {
+        let access = AccessToken::parse(&self.client.access_token).unwrap();
+        let waker = Waker::from(self.wakes.clone());
+        self.worker.look(&mut self.poller, &access, &self.client.params, &waker)
+    }
+
+    /// Parks its poll, and returns the answer to a message.
+    async fn hear(&mut self, world: &World, text: &str) -> Value {
+        assert_eq!(self.look(), None);
+        world.send("r", [message("cara", text)]);
+        assert_eq!(self.wakes_in_a_second().await, 1);
+        self.look().unwrap()
     }
 
     async fn wakes_in_a_second(&self) -> usize {
@@ -106,4 +118,62 @@ async fn a_poll_for_keys_parks_at_once_and_sleeps_however_much_is_said() {
         assert_eq!(ann.wakes_in_a_second().await, 0);
         ann.poll_after(&response);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_after_a_whole_answer_gets_what_came_between_and_so_does_an_older_token() {
+    let list = json!({"lists": {"a": list(9, 9, json!([["m.room.member", "$LAZY"]]))}});
+    for sliding in [None, Some(list)] {
+        let (world, mut ann) = Connection::new(sliding).await;
+        let first = ann.hear(&world, "first").await;
+        world.send("r", [message("cara", "between")]);
+        ann.wakes_in_a_second().await;
+        for _lost_on_its_way in [true, false] {
+            ann.poll_after(&first);
+            ann.worker.pass_fence().await.unwrap();
+            assert!(ann.look().unwrap().to_string().contains("between"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_after_a_whole_answer_does_not_park_on_a_stalled_worker() {
+    let (world, mut ann) = Connection::new(None).await;
+    let first = ann.hear(&world, "first").await;
+    world.lock().stalled = true;
+    ann.wakes_in_a_second().await;
+    ann.poll_after(&first);
+    assert!(matches!(ann.try_look(), Look::NeedsAttempt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_busy_worker_a_poll_with_news_waits_for_its_fence_and_is_woken_however_that_ends() {
+    for fails in [false, true] {
+        let (world, mut ann) = Connection::new(None).await;
+        world.lock().has_beats = true;
+        let first = ann.hear(&world, "first").await;
+        (0..10_000).for_each(|_| _ = ann.worker.count_response());
+        world.send("r", [message("cara", "between")]);
+        ann.wakes_in_a_second().await;
+        ann.poll_after(&first);
+        assert_eq!(ann.look(), None);
+        world.lock().stalled = fails;
+        sleep(Duration::from_millis(20)).await;
+        assert!(ann.wakes.0.load(SeqCst) > 0);
+        match fails {
+            false => assert!(ann.look().unwrap().to_string().contains("between")),
+            true => assert!(matches!(ann.try_look(), Look::NeedsAttempt)),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_poll_after_a_whole_answer_gets_typing_that_is_waiting_at_once() {
+    let (world, mut ann) = Connection::new(None).await;
+    let first = ann.hear(&world, "first").await;
+    world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("bob"), 60_000)));
+    sleep(Duration::from_millis(100)).await;
+    ann.poll_after(&first);
+    ann.worker.pass_fence().await.unwrap();
+    assert!(ann.look().unwrap().to_string().contains("m.typing"));
 }
