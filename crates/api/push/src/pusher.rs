@@ -323,7 +323,7 @@ impl<'a> Task<'a> {
         Ok(true)
     }
 
-    /// Waits until something is due.
+    /// Waits until something is due, and then for other pushers to go on with. One that is behind does not wait.
     async fn rest(&self) {
         self.reader.watcher.set_resting(true);
         let woken = || self.reader.watcher.wake.notified();
@@ -334,9 +334,7 @@ impl<'a> Task<'a> {
             Some(deadline) => drop(timeout_at(deadline, woken()).await),
             None => woken().await,
         }
-        if halyard_cluster::lab::on(3) {
-            self.reader.shared.ctx.cluster.gather(GATHERING).await;
-        }
+        self.reader.shared.ctx.cluster.gather(GATHERING).await;
         // The next round takes all that has become due meanwhile.
         woken().now_or_never();
     }

@@ -105,6 +105,15 @@ impl Schedule {
         (!period.is_zero()).then(|| Beats { next: self.next_multiple(period, now), period })
     }
 
+    /// When work that may wait for `span` goes on, or `None` while the cluster is quiet. That is once in so
+    /// many beats, of which `turn` picks one, and early enough before it to share its ask.
+    pub fn next_gathering(&self, span: Duration, turn: u32, now: Instant) -> Option<Instant> {
+        let period = self.beats(now)?.period;
+        let count = (span.div_duration_f32(period) as u32).max(1);
+        let lead = period * (turn % count) + period / 3;
+        Some(self.next_multiple(period * count, now + lead) - lead)
+    }
+
     /// When the shared clock next reads a multiple of `period`.
     pub fn next_multiple(&self, period: Duration, after: Instant) -> Instant {
         let into_period = self.micros(after) % period.as_micros() as u64;
@@ -162,6 +171,20 @@ mod tests {
         assert_eq!(ahead.micros(now), 171_000);
         let entries = [&ahead, &behind].map(|it| it.beats(now).map(|it| it.next));
         assert_eq!(entries, [Some(now + 5 * MS), Some(now + 6 * MS)]);
+    }
+
+    #[test]
+    fn work_gathers_for_its_span_at_most_and_each_turn_has_a_beat_of_its_own() {
+        let start = Instant::now();
+        let schedule = Schedule::new(Duration::ZERO, start);
+        assert_eq!(schedule.next_gathering(100 * MS, 0, start), None);
+        schedule.set_period(30 * MS);
+        for (turn, expected) in [(0, [80, 170]), (1, [50, 140]), (2, [20, 110]), (3, [80, 170])] {
+            let due = |at| schedule.next_gathering(100 * MS, turn, start + at * MS).unwrap();
+            let mut moments = Vec::from_iter((0..110).map(|at| (due(at) - start).as_millis()));
+            moments.dedup();
+            assert_eq!(moments, expected);
+        }
     }
 
     #[test]

@@ -54,6 +54,8 @@ const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
 const REDACTIONS_READ_WITHIN: Duration = Duration::from_secs(1);
 /// What has waited for longer leaves only after a fence, and a look for redactions.
 const NEW_FOR_MS: u64 = 1000;
+/// After each transaction. So the first event for a server that has had none lately never waits.
+const GATHERING: Duration = Duration::from_millis(200);
 
 pub struct Destination {
     server: OwnedServerName,
@@ -149,7 +151,7 @@ impl Destination {
                 }
             }
             if !is_full && self.backlog().wanted().is_empty() {
-                sender.pace.rest(started).await;
+                tokio::join!(sender.pace.rest(started), sender.cluster.gather(GATHERING));
             }
         }
     }
