@@ -28,3 +28,24 @@ Each was built so that it costs nothing while it is unused.
 | Size | 100 default rooms and 60 KiB of fields. The list of everyone takes memory for each account, until the store restarts |
 | Upgrades | Whatever has a new message or row waits for the finalize, which a script checks. An old store takes a term of several words as one |
 | Moves | `import-synapse` brings profile fields, and a later pass deletes those that have gone. Imported accounts join no default room |
+
+## Notifications, uploads in two steps and dehydrated devices
+
+| Feature | Decision | Not chosen |
+|---|---|---|
+| `/notifications` | The store tries the user's rules on the same sets of alerts that count what is unread, and finds each alert's event by halving the timeline by its tally. Rooms are opened in the order of their last commits, so a first page passes over the quiet ones | A row for each notification, which is a write for each member on the path of every message. Judging events on the worker, which reads a whole room to find one mention |
+| Uploads in two steps | The id holds its owner's tag and its end, so reserving stores nothing and needs no limit. The media store's conditional write lets one file in, and the account counts an id once | A table of reservations, which needs a sweep. Deciding by the account's row alone, after which a crash between the count and the file would block the retry |
+| Dehydrated devices | An ordinary device without a token, and one row with its data. Keys, inboxes and other servers need nothing new | Deleting messages as they are read, which loses keys if the client fails halfway |
+
+| It meets | Notifications | Reserved addresses | Dehydrated devices |
+|---|---|---|---|
+| Forks | Follow the timeline, from the user's last join in current state | No room is read | No room is read |
+| Readers | Alerts know who may not see them and who is ignored. Each event then passes the check of `/event` | As any file | Only the account's own devices read the inbox |
+| Removal | A redaction silences the alert, and a purge deletes it | A file that was taken down cannot be uploaded again | The row goes with its device, and so with a deactivation |
+| Credentials | None is made | The id is none, since the upload needs its owner's token | It has no token. Logging out all devices deletes it |
+| Retries | A read | A repeat gets 409, and is not counted twice | Ordered by key. A repeat keeps the inbox |
+| Failures | It fails if one of the user's partitions does, and is never short in silence | A reservation outlasts a restore | A restore copies the row with its device, but not the later messages or one-time keys |
+| Rehearsals | Nothing leaves | As any upload | Other servers are told through the queue |
+| Size | 100 a page, from each room's newest 65,536 alerts | Nothing is stored. 32 downloads of one asker wait at a time | One for an account, with 256 KiB of data. Its inbox counts against the senders' quotas |
+| Upgrades | After the finalize | At once. A store of 0.5.0 counts a retry twice | After the finalize |
+| Moves | Imported rooms have alerts like any other | Synapse's reservations are dropped | Not imported. The client makes a new one |

@@ -80,10 +80,16 @@ class Halyard:
         self.port, self.running = Port(), ExitStack()
         self.address, self.url = self.port.address, self.port.url
 
-    def start(self, directory: Path, peers: dict[str, str], *options: str) -> None:
+    def start(self, directory: Path, peers: dict[str, str], *options: str, **keys: str) -> None:
+        """Each of `keys` overrides one under `[clients]`."""
         self.directory = directory / "data"
         where = {"name": self.name, "port": self.port, "data": self.directory}
+        where |= {f"HALYARD__CLIENTS__{key.upper()}": value for key, value in keys.items()}
         start_whole(self.running, self.binary, "cluster", **where, peers=peers, options=options)
+
+    def nodes(self, role: str) -> list[dict]:
+        nodes = json.loads((self.directory / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if role in node["roles"]]
 
     def stop(self) -> None:
         self.running.close()

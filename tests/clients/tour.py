@@ -152,6 +152,8 @@ class Tour:
         picture = (HERE.parents[1] / "docs/hydrogen.png").read_bytes()
         address = self.call("POST /_matrix/media/v3/upload", picture)["content_uri"]
         self.ids["serverName"], self.ids["mediaId"] = address.removeprefix("mxc://").split("/")
+        reserved = self.call("POST /_matrix/media/v1/create")["content_uri"].rpartition("/")[2]
+        self.call("PUT /_matrix/media/v3/upload/{serverName}/{mediaId}", picture, mediaId=reserved)
         download = "GET /v1/media/download/{serverName}/{mediaId}"
         assert self.call(download) == self.call(download + "/{fileName}", fileName="a") == picture
         for variant in ("made", "stored"):
@@ -163,6 +165,8 @@ class Tour:
         self.call(thumbnail, query="width=96&height=96&method=crop", variant="made")
 
     def pushers(self) -> None:
+        self.call("GET /notifications")
+        self.call("GET /notifications", query="only=highlight", variant="highlights")
         """On an account in no room, so that nothing is ever pushed."""
         token = self.register("pushed")[1]
         ids = {"app_id": "app", "pushkey": self.unique}

@@ -320,6 +320,10 @@ impl Node {
                 share_directory: self.config.federation.share_directory,
                 list_everyone: clients.list_everyone,
                 default_rooms: clients.default_rooms.clone(),
+                previews: clients.link_previews.then_some(halyard_http::PreviewRanges {
+                    allowed: clients.preview_allowed_ranges,
+                    denied: clients.preview_denied_ranges,
+                }),
                 trusted_proxies: clients.trusted_proxies,
                 public_url: clients.public_url.map(|url| url.0),
                 calls: self.config.calls.open()?,

@@ -1,7 +1,7 @@
 // One matrix-js-sdk device, started as Element Web starts it: with lazy-loaded members.
 
 import { serve } from "./lines.js";
-import { ClientEvent, createClient } from "matrix-js-sdk";
+import { ClientEvent, EventTimeline, EventTimelineSet, createClient } from "matrix-js-sdk";
 
 const [baseUrl, user, password] = process.argv.slice(2);
 const session = await createClient({ baseUrl }).loginRequest({
@@ -95,6 +95,18 @@ await serve(
       await crypto.loadSessionBackupPrivateKeyFromSecretStorage();
       return (await crypto.restoreKeyBackup()).imported;
     },
+    dehydrate: () => crypto.startDehydration(),
+    log_out: async () => void (await client.logout(true)),
+    // As Element Web's panel of notifications asks.
+    mentions: async () => {
+      const set = new EventTimelineSet(undefined, { timelineSupport: true });
+      const timeline = set.getLiveTimeline();
+      client.setNotifTimelineSet(set);
+      timeline.setPaginationToken("end", EventTimeline.BACKWARDS);
+      while (await client.paginateEventTimeline(timeline, { backwards: true, limit: 2 }));
+      return timeline.getEvents().map((event) => event.getContent().body);
+    },
+    preview: ({ url }) => client.getUrlPreview(url, Date.now()),
     signed_by_owner: async ({ user, device }) =>
       (await crypto.getDeviceVerificationStatus(user, device))?.signedByOwner,
   },

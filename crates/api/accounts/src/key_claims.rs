@@ -28,7 +28,7 @@ pub fn routes() -> Routes {
     Routes::new().ruma(upload).ruma(claim).ruma(answer_server)
 }
 
-fn pre_keys(keys: BTreeMap<OwnedOneTimeKeyId, Raw<OneTimeKey>>) -> Vec<PreKey> {
+pub fn pre_keys(keys: BTreeMap<OwnedOneTimeKeyId, Raw<OneTimeKey>>) -> Vec<PreKey> {
     let pre_key = |(id, key): (OwnedOneTimeKeyId, _)| PreKey {
         algorithm: id.algorithm().to_string(),
         name: id.key_name().to_string(),

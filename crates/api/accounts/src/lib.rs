@@ -10,6 +10,7 @@ mod aliases;
 mod backup;
 mod bridges;
 mod cross_signing;
+mod dehydrated;
 mod devices;
 mod edus;
 pub mod external;
@@ -58,6 +59,7 @@ pub fn routes() -> Routes {
         backup::routes(),
         bridges::routes(),
         cross_signing::routes(),
+        dehydrated::routes(),
         devices::routes(),
         key_claims::routes(),
         key_queries::routes(),

@@ -46,7 +46,7 @@ pub use ordering::{Connection, in_order};
 pub use quota::Quotas;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
 pub use seal::Seal;
-pub use services::{Ctx, Services, Settings, not_in};
+pub use services::{Ctx, PreviewRanges, Services, Settings, not_in};
 pub use shortcuts::{Call, Plain, Shortcuts};
 pub use signed::Signed;
 pub use streamed::{

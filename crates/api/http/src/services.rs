@@ -55,6 +55,15 @@ pub struct Settings {
     /// What `/.well-known` gives as this server's address.
     pub public_url: Option<http::Uri>,
     pub calls: crate::calls::Calls,
+    /// `None` while links get no previews.
+    pub previews: Option<PreviewRanges>,
+}
+
+/// Where a preview may be fetched from, besides the public internet, and where never.
+#[derive(Clone, Debug, Default)]
+pub struct PreviewRanges {
+    pub allowed: Vec<IpNetwork>,
+    pub denied: Vec<IpNetwork>,
 }
 
 impl Settings {

@@ -8,9 +8,10 @@ use ruma::api::{
 };
 
 /// A write is refused unless its endpoint's path has one of these parts, so a new one starts out closed.
-const OPEN: [&str; 22] = [
+const OPEN: [&str; 23] = [
     "account",
     "account_data",
+    "dehydrated_device",
     "delayed_events",
     "delete_devices",
     "devices",

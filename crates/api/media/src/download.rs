@@ -20,6 +20,7 @@ use ruma::{
     },
 };
 use serde_json::json;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Media, Size,
@@ -28,7 +29,11 @@ use crate::{
     picture::{is_picture, may_move},
 };
 
-/// A file's id, and how long to wait for its upload. Only another server's has an id before that ends.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// Between two looks for a file that is still to come.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+
+/// A file's id, and how long to wait for its upload.
 type Wanted = (String, Duration);
 
 pub fn routes(media: &'static Media) -> Routes {
@@ -125,7 +130,7 @@ impl Media {
             return Err(no_such_file().into());
         }
         let file = match server == ctx.server_name {
-            true => self.own(asker, &id, size).await?,
+            true => self.own_when_uploaded(asker, &id, size, wait).await?,
             false => {
                 ctx.peers.admit(server).await?;
                 self.remote.get(&ctx.peers, server, id, size, wait).await?
@@ -133,6 +138,31 @@ impl Media {
         };
         charge(memory_for(file.held_bytes)).await?;
         Ok(file)
+    }
+
+    /// The upload may go to any worker, so this one looks in the store until the file is there.
+    async fn own_when_uploaded(
+        &self,
+        asker: &str,
+        id: &MediaId,
+        size: Option<Size>,
+        wait: Duration,
+    ) -> Result<File> {
+        let (deadline, mut pause) = (Instant::now() + wait.min(LONGEST_WAIT), PAUSES[0]);
+        let mut permit = None;
+        loop {
+            match self.own(asker, id, size).await {
+                Err(error) if error == no_such_file() && id.is_reserved() => {}
+                outcome => return outcome,
+            }
+            permit = permit.or_else(|| self.waiters.try_take(asker));
+            if permit.is_none() || Instant::now() >= deadline {
+                let message = "The file has not been uploaded yet";
+                return Err(Error::refused(504, "M_NOT_YET_UPLOADED", message));
+            }
+            sleep_until(deadline.min(Instant::now() + pause)).await;
+            pause = PAUSES[1].min(2 * pause);
+        }
     }
 
     async fn own(&self, asker: &str, id: &MediaId, size: Option<Size>) -> Result<File> {
@@ -149,7 +179,7 @@ pub fn no_such_file() -> Error {
     Error::not_found("There is no such file")
 }
 
-async fn is_taken_down(ctx: &Ctx, key: FileKey) -> ApiResult<bool> {
+pub async fn is_taken_down(ctx: &Ctx, key: FileKey) -> Result<bool> {
     let (cluster, log) = (&ctx.cluster, ctx.feed.fresh().await?);
     let mut read = std::pin::pin!(cluster.read_each(&log, vec![key.clone()], ReadMarks));
     let marks = match cluster.unless_down(cluster.partition_of(key.as_ref()), &mut read).await {

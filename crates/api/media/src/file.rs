@@ -23,6 +23,10 @@ use serde::{Deserialize, Serialize};
 
 const LONGEST_TEXT_BYTES: usize = 255;
 const RANDOM_DIGITS: usize = 20;
+/// In an id that was given out before its file, this parts the random digits from the time of its lapse.
+const RESERVED_UNTIL: char = 'u';
+const PREVIEW: &str = "preview-";
+const DAY_MS: u64 = 86_400_000;
 const UNKNOWN_TYPE: &str = "application/octet-stream";
 /// The spec's list of what is safe to show in place.
 const INLINE_TYPES: &str = "text/css text/plain text/csv application/json application/ld+json \
@@ -51,6 +55,30 @@ impl MediaId {
     /// Its end shows us, and nobody else, whose it is. A restore may lose every other record of that.
     pub fn new_for(user: &UserId) -> Self {
         Self::tagged(&Self::random().0[..RANDOM_DIGITS], user)
+    }
+
+    /// The same for a file that is to come by then. The id says so itself, and nothing is stored.
+    pub fn reserved_for(user: &UserId, until_ms: u64) -> Self {
+        let start = format!("{:.10}{RESERVED_UNTIL}{:09x}", Self::random().0, until_ms / 1000);
+        Self::tagged(&start, user)
+    }
+
+    /// Whether it has the form of a reserved id that has not lapsed.
+    pub fn is_reserved(&self) -> bool {
+        let until = self.0.get(10..RANDOM_DIGITS).and_then(|it| it.strip_prefix(RESERVED_UNTIL));
+        let until_s = until.and_then(|digits| u64::from_str_radix(digits, 16).ok());
+        self.0.len() == 32 && until_s.is_some_and(|until_s| now_ms() / 1000 < until_s)
+    }
+
+    /// For the picture of a link's preview. It says on which day that was stored.
+    pub fn of_preview() -> Self {
+        Self(format!("{PREVIEW}{}-{}", now_ms() / DAY_MS, Self::random()))
+    }
+
+    /// `None` for any other file.
+    pub fn days_since_preview(&self) -> Option<u64> {
+        let day = self.0.strip_prefix(PREVIEW)?.split_once('-')?.0.parse().ok()?;
+        Some((now_ms() / DAY_MS).saturating_sub(day))
     }
 
     pub fn was_made_for(&self, user: &UserId) -> bool {

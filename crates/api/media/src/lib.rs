@@ -11,6 +11,7 @@ mod media_store;
 mod multipart;
 mod permits;
 mod picture;
+mod previews;
 mod remote;
 mod thumbnails;
 mod upload;
@@ -26,6 +27,7 @@ use halyard_http::Routes;
 use halyard_model::{Error, Result};
 use halyard_protocol::files::Upload;
 pub use picture::{Size, shrink_standard_input};
+pub use previews::Picture;
 use ruma::UserId;
 pub use upload::route as upload_route;
 
@@ -35,6 +37,8 @@ use crate::{
 
 const UPLOADS_AT_ONCE_AN_ACCOUNT: usize = 2;
 const UPLOADS_BYTES: u32 = 256 << 20;
+/// An account's or a server's downloads that wait for an upload. Further ones are answered at once.
+const WAITS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
@@ -48,6 +52,7 @@ pub struct Media {
     limits: Limits,
     uploaders: Permits,
     uploads: Budget,
+    waiters: Permits,
     thumbnails: Thumbnails,
     remote: Remote,
 }
@@ -60,6 +65,7 @@ impl Media {
             limits,
             uploaders: Permits::new(UPLOADS_AT_ONCE_AN_ACCOUNT),
             uploads: Budget::new(UPLOADS_BYTES, permits::PATIENCE),
+            waiters: Permits::new(WAITS_AT_ONCE),
             thumbnails: Thumbnails::new(),
             remote: Remote::new(limits.file_bytes),
         })))
@@ -113,5 +119,5 @@ impl Media {
 
 /// All but the [upload](upload_route).
 pub fn routes(media: &'static Media) -> Routes {
-    download::routes(media)
+    download::routes(media).merge(upload::reserving(media))
 }

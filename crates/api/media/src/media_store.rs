@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halyard_bucket::{Place, is_absent};
 use halyard_model::{Error, Result};
 use halyard_protocol::files::TELLING_CHARACTERS;
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, path::Path};
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutMode, PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
@@ -38,6 +38,8 @@ const BUCKET_PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_A_SECOND: u64 = 128 << 10;
 /// A connection can die in silence, so a request that runs out of time gets another.
 const BUCKET_ATTEMPTS: usize = 2;
+/// The pictures of link previews and their thumbnails, which are kept only for some days.
+const PREVIEWS: &str = "previews";
 
 #[derive(Clone)]
 pub struct MediaStore {
@@ -81,10 +83,13 @@ enum Stored {
 
 /// Where a file is, or one of its thumbnails.
 pub fn path(id: &MediaId, size: Option<Size>) -> Path {
+    let is_preview = id.days_since_preview().is_some();
     // Longer ids are none of ours, and too long for a file's name.
     let id: String = id.to_string().chars().take(TELLING_CHARACTERS).collect();
     let fan: String = id.chars().take(2).collect();
     match size {
+        None if is_preview => format!("{PREVIEWS}/{id}").into(),
+        Some(size) if is_preview => format!("{PREVIEWS}/{id}.{size}").into(),
         None => format!("files/{fan}/{id}").into(),
         Some(size) => format!("thumbnails/{fan}/{id}.{size}").into(),
     }
@@ -141,11 +146,21 @@ impl MediaStore {
 
     /// Returns once the file would survive a loss of power.
     pub async fn put(&self, path: &Path, label: &Label, bytes: Bytes) -> Result<()> {
-        let write = |store: Self| store.write(path.clone(), label.clone(), bytes.clone());
+        self.put_as(PutMode::Overwrite, path, label, bytes).await
+    }
+
+    /// The same, but it is refused if there is a file already.
+    pub async fn put_once(&self, path: &Path, label: &Label, bytes: Bytes) -> Result<()> {
+        self.put_as(PutMode::Create, path, label, bytes).await
+    }
+
+    async fn put_as(&self, mode: PutMode, path: &Path, label: &Label, bytes: Bytes) -> Result<()> {
+        let write =
+            |store: Self| store.write(mode.clone(), path.clone(), label.clone(), bytes.clone());
         self.within_limit(bytes.len() as u64, write).await
     }
 
-    async fn write(self, path: Path, label: Label, bytes: Bytes) -> Result<()> {
+    async fn write(self, mode: PutMode, path: Path, label: Label, bytes: Bytes) -> Result<()> {
         let folder = self.folder().cloned();
         let measure = || folder.and_then(|it| rustix::fs::statvfs(&it).ok());
         if let Some(disk) = spawn_blocking(measure).await.map_err(failed)?
@@ -165,7 +180,10 @@ impl MediaStore {
         let heading = heading.await.map_err(failed)?;
         let line = serde_json::to_string(&heading).expect("a label is text") + "\n";
         let object = PutPayload::from_iter([line.into(), bytes]);
-        self.objects().await?.put(&path, object).await.map(drop).map_err(failed)
+        match self.objects().await?.put_opts(&path, object, mode.into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => Err(already_uploaded()),
+            outcome => outcome.map(drop).map_err(failed),
+        }
     }
 
     /// For a file that an operator has stored. If that was root, the server could add none beside it.
@@ -189,6 +207,19 @@ impl MediaStore {
             found.extend(name.and_then(|it| MediaId::parse(it).ok()).filter(&is_wanted));
         }
         Ok(found)
+    }
+
+    pub async fn delete_previews_older_than(&self, days: u64) -> Result<()> {
+        let mut all = self.objects().await?.list(Some(&PREVIEWS.into()));
+        while let Some(file) = timeout(BUCKET_PATIENCE, all.next()).await.map_err(failed)? {
+            let path = file.map_err(failed)?.location;
+            let id =
+                path.filename().and_then(|it| MediaId::parse(it.split('.').next()?.into()).ok());
+            if id.and_then(|id| id.days_since_preview()) > Some(days) {
+                self.delete(&path).await?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn delete(&self, path: &Path) -> Result<()> {
@@ -270,6 +301,10 @@ impl MediaStore {
     async fn is_emptied(&self, objects: &dyn ObjectStore, path: &Path) -> bool {
         self.folder().is_some() && objects.head(path).await.is_ok_and(|file| file.size == 0)
     }
+}
+
+pub fn already_uploaded() -> Error {
+    Error::refused(409, "M_CANNOT_OVERWRITE_MEDIA", "This address has its file already")
 }
 
 fn damaged(path: &Path) -> Error {

@@ -23,9 +23,17 @@ impl Permits {
     }
 
     pub async fn take(&self, party: &str) -> Result<OwnedSemaphorePermit> {
+        wait_for(self.of(party)).await
+    }
+
+    pub fn try_take(&self, party: &str) -> Option<OwnedSemaphorePermit> {
+        self.of(party).try_acquire_owned().ok()
+    }
+
+    fn of(&self, party: &str) -> Arc<Semaphore> {
         let new = || Ok::<_, Infallible>(Arc::new(Semaphore::new(self.each)));
         let Ok(permits) = self.parties.get_or_insert_with(party, new);
-        wait_for(permits).await
+        permits
     }
 }
 

@@ -58,9 +58,7 @@ impl Thumbnails {
             return Ok(made);
         }
         let original = store.file(id).await?.ok_or_else(no_such_file)?;
-        let shrunk = timeout(LONGEST_TIME, shrink_in_child(original, size)).await;
-        let shrunk = shrunk.map_err(|_| Error::unavailable("the thumbnail takes too long"))?;
-        let (label, bytes) = shrunk.inspect_err(|error| {
+        let (label, bytes) = shrink_in_time(original, size).await.inspect_err(|error| {
             if error.is_refusal() {
                 self.refused.insert((id.clone(), size), error.clone());
             }
@@ -69,6 +67,17 @@ impl Thumbnails {
         _ = store.put(&media_store::path(id, Some(size)), &label, bytes.clone()).await;
         Ok(File::whole(label, bytes))
     }
+
+    /// Of a picture that is not stored.
+    pub async fn shrink(&self, asker: &str, original: File, size: Size) -> Result<(Label, Bytes)> {
+        let _permits = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
+        shrink_in_time(original, size).await
+    }
+}
+
+async fn shrink_in_time(original: File, size: Size) -> Result<(Label, Bytes)> {
+    let shrunk = timeout(LONGEST_TIME, shrink_in_child(original, size)).await;
+    shrunk.map_err(|_| Error::unavailable("the thumbnail takes too long"))?
 }
 
 async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes)> {

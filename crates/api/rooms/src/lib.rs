@@ -17,6 +17,7 @@ mod membership;
 mod mutual;
 mod new_room;
 mod notice;
+mod notifications;
 mod page_state;
 mod paging;
 mod people;
@@ -47,6 +48,7 @@ pub fn routes() -> Routes {
     Routes::new()
         .ruma(create::create_room)
         .ruma(deactivation::deactivate)
+        .ruma(notifications::list)
         .ruma(people::search)
         .ruma(summary::get)
         .ruma(threads::list)

@@ -69,6 +69,7 @@ async fn capabilities(
         "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
         "m.change_password": { "enabled": has_password },
         "m.3pid_changes": { "enabled": false },
+        "m.preview_url": { "enabled": ctx.settings.previews.is_some() },
         "m.profile_fields": { "enabled": true },
     });
     if ctx.cluster.format() < PROFILE_FIELDS_SINCE {

@@ -24,6 +24,7 @@ pub mod moving;
 #[cfg(next_release)]
 pub mod next_release;
 pub mod notary;
+pub mod notifications;
 mod order;
 pub mod outgoing;
 pub mod oversight;

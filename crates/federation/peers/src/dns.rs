@@ -31,8 +31,8 @@ pub trait Dns: Send + Sync + 'static {
 /// The machine's name servers. A machine that has none can still reach its listed peers.
 pub struct System(Option<TokioResolver>);
 
-impl System {
-    pub fn new() -> Self {
+impl Default for System {
+    fn default() -> Self {
         let resolver = TokioResolver::builder_tokio().and_then(|builder| builder.build());
         let warn = |error: &_| tracing::warn!(%error, "no DNS; only listed peers can be reached");
         Self(resolver.inspect_err(warn).ok())

@@ -21,7 +21,9 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub use address::is_public;
 pub use answers::{Receipt, bad_answer};
+pub use dns::{Dns, Srv, System as SystemDns};
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;
 use halyard_budget::Resources;
@@ -105,7 +107,8 @@ impl Peers {
         settings: &PeerSettings,
         archive: impl KeyArchive,
     ) -> Result<Self, SetupError> {
-        let transport = Transport::new(settings, Arc::new(dns::System::new()), address::is_public)?;
+        let transport =
+            Transport::new(settings, Arc::new(dns::System::default()), address::is_public)?;
         Ok(Self(Arc::new(Shared {
             identity,
             resources: settings.resources,

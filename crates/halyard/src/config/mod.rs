@@ -109,6 +109,13 @@ pub struct Clients {
     pub list_everyone: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub default_rooms: Vec<ruma::OwnedRoomOrAliasId>,
+    /// Off because it has the server fetch what users name. See `journal/link-previews.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub link_previews: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub preview_allowed_ranges: Vec<IpNetwork>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub preview_denied_ranges: Vec<IpNetwork>,
 }
 
 impl Clients {
@@ -216,6 +223,9 @@ impl Default for Clients {
             public_url: None,
             list_everyone: false,
             default_rooms: Vec::new(),
+            link_previews: false,
+            preview_allowed_ranges: Vec::new(),
+            preview_denied_ranges: Vec::new(),
         }
     }
 }
@@ -312,6 +322,8 @@ impl Config {
             .list_separator(",")
             .with_list_parse_key("node.roles")
             .with_list_parse_key("federation.notaries")
+            .with_list_parse_key("clients.preview_allowed_ranges")
+            .with_list_parse_key("clients.preview_denied_ranges")
             .with_list_parse_key("clients.trusted_proxies");
         config::Config::builder()
             .add_source(config::File::from_str(&self.to_toml(), config::FileFormat::Toml))

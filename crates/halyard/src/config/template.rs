@@ -135,6 +135,11 @@ trusted_proxies = {trusted_proxies}
 {list_everyone}
 # Public rooms that each new person is joined to.
 {default_rooms}
+# Whether the server fetches the pages that users link to, so that clients can show a preview.
+{link_previews}
+# It fetches only from public addresses and from the allowed ranges, and never from the denied ones.
+{preview_allowed_ranges}
+{preview_denied_ranges}
 
 # The OAuth API is on if public_url is HTTPS.
 # Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
@@ -183,11 +188,12 @@ notaries = {notaries}
             public_url =
                 optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
             list_everyone = optional("list_everyone", &clients.list_everyone.then_some(true), "true"),
-            default_rooms = optional(
-                "default_rooms",
-                &Some(&clients.default_rooms).filter(|rooms| !rooms.is_empty()),
-                "[\"#hall:example.org\"]"
-            ),
+            default_rooms = listed("default_rooms", &clients.default_rooms, "[\"#hall:example.org\"]"),
+            link_previews = optional("link_previews", &clients.link_previews.then_some(true), "true"),
+            preview_allowed_ranges =
+                listed("preview_allowed_ranges", &clients.preview_allowed_ranges, "[\"10.1.2.0/24\"]"),
+            preview_denied_ranges =
+                listed("preview_denied_ranges", &clients.preview_denied_ranges, "[\"10.1.2.3/32\"]"),
             sign_on = match self.sign_on == Default::default() {
                 true => SIGN_ON_EXAMPLE.into(),
                 false => table(&BTreeMap::from([("sign_on", &self.sign_on)])),
@@ -219,6 +225,10 @@ fn optional(key: &str, set: &Option<impl Serialize>, example: &str) -> String {
         Some(set) => format!("{key} = {}", value(set)),
         None => format!("# {key} = {example}"),
     }
+}
+
+fn listed(key: &str, items: &[impl Serialize], example: &str) -> String {
+    optional(key, &Some(items).filter(|items| !items.is_empty()), example)
 }
 
 fn table(entries: &impl Serialize) -> String {

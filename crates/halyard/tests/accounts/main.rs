@@ -2,6 +2,7 @@
 
 mod batches;
 mod defaults;
+mod dehydrated;
 mod erasing;
 mod federation;
 mod finding;
@@ -10,8 +11,10 @@ mod late_retries;
 mod late_writes;
 mod media;
 mod moderation;
+mod notifications;
 mod oversight;
 mod parameters;
+mod previews;
 mod private_data;
 mod profiles_and_aliases;
 mod push;

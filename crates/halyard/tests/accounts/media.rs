@@ -21,7 +21,7 @@ use crate::Stage;
 const MIB: usize = 1 << 20;
 
 /// A launch with these keys of the configuration overridden.
-fn configured(topology: Topology, keys: &[&str]) -> Launch {
+pub fn configured(topology: Topology, keys: &[&str]) -> Launch {
     let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
     launch.wrapper.push("env".into());
     launch.wrapper.extend(keys.iter().map(|key| format!("HALYARD__{key}")));
@@ -60,7 +60,7 @@ async fn refusal(response: Response) -> Result<String> {
     Ok(format!("{status} {}", response.json::<Value>().await?["errcode"].as_str().unwrap_or("")))
 }
 
-fn png(width: u32, height: u32) -> Result<Vec<u8>> {
+pub fn png(width: u32, height: u32) -> Result<Vec<u8>> {
     let mut file = Cursor::new(Vec::new());
     GrayImage::new(width, height).write_to(&mut file, ImageFormat::Png)?;
     Ok(file.into_inner())
@@ -333,5 +333,34 @@ async fn another_server_is_told_how_long_to_wait_and_not_to_animate() -> Result<
         let query = stage.fetch(path).await?.text().await?;
         assert!(query.ends_with(told), "{path}: {query}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_reserved_address_takes_one_file_from_its_owner_and_downloads_wait_for_it() -> Result<()>
+{
+    let stage = Stage::launch(configured(Topology::Serve, &["MEDIA__ACCOUNT_QUOTA_MIB=1"])).await?;
+    let reserved = stage.ann.post("/_matrix/media/v1/create", json!({})).await?;
+    let address = reserved["content_uri"].as_str().and_then(|it| it.strip_prefix("mxc://"));
+    let address = address.context("no address")?;
+    let put = async |by: &Device, address: &str, file: Vec<u8>| {
+        let request = stage.raw(0, Method::PUT, &format!("/_matrix/media/v3/upload/{address}"))?;
+        refusal(request.bearer_auth(&by.access_token).body(file).send().await?).await
+    };
+    let early = stage.fetch(&format!("download/{address}?timeout_ms=50")).await?;
+    assert_eq!(refusal(early).await?, "504 M_NOT_YET_UPLOADED");
+    assert_eq!(put(&stage.bob, address, vec![]).await?, "403 M_FORBIDDEN");
+    assert_eq!(put(&stage.ann, "halyard.test/other", vec![]).await?, "404 M_NOT_FOUND");
+    assert_eq!(put(&stage.ann, address, vec![0; 2 * MIB]).await?, "403 M_FORBIDDEN");
+
+    // Both are counted as one, or the second would be over the quota.
+    let (files, path) = ([1, 2].map(|byte| vec![byte; 600_000]), format!("download/{address}"));
+    let [first, second] = files.clone().map(|file| put(&stage.ann, address, file));
+    let (waited, first, second) = tokio::try_join!(stage.fetch(&path), first, second)?;
+    let mut outcomes = [(first, &files[0]), (second, &files[1])];
+    outcomes.sort();
+    assert_eq!([&outcomes[0].0, &outcomes[1].0], ["200 ", "409 M_CANNOT_OVERWRITE_MEDIA"]);
+    assert!(waited.bytes().await? == outcomes[0].1);
+    assert_eq!(put(&stage.ann, address, vec![]).await?, "409 M_CANNOT_OVERWRITE_MEDIA");
     Ok(())
 }

@@ -17,6 +17,7 @@ use ruma::{DeviceId, UserId};
 use crate::{
     accounts::{active, deactivate_as_operator},
     backing::{BACKINGS, times_ended},
+    dehydrated::{self, DEHYDRATED},
     devices,
     for_bridges::tokens_got,
     pushers, registration_tokens, server_policy,
@@ -137,6 +138,10 @@ fn copy_device(later: &Later, txn: &mut Txn, user: &UserId, device: &DeviceId) -
     crate::passes::DEVICES_BY_SHARD.set(txn, user, device, true);
     later.copy(txn, &LIVES, key);
     later.copy(txn, &REFRESHES, key);
+    match DEHYDRATED.get(later, key) {
+        Some(data) => DEHYDRATED.put(txn, key, &data),
+        None => dehydrated::forget(txn, user, device),
+    }
     let listed = [devices::all(txn, user), vec![device.into()]].concat();
     devices::list(txn, user, listed);
     if !Session::is_open(&hash) {

@@ -42,7 +42,7 @@ fn announce_remote(txn: &mut Txn, user: ruma::OwnedUserId) -> Result<()> {
     Ok(())
 }
 
-fn upload(txn: &mut Txn, command: UploadKeys) -> Result<KeyCounts> {
+pub fn upload(txn: &mut Txn, command: UploadKeys) -> Result<KeyCounts> {
     let UploadKeys { user, device, device_keys, one_time, fallback } = command;
     if one_time.len() + fallback.len() > 100 {
         txn.need_time()?;

@@ -9,7 +9,7 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
-    delayed, device_keys, inbox,
+    dehydrated, delayed, device_keys, inbox,
     last_uses::LAST_USES,
     passes::DEVICES_BY_SHARD,
     pre_keys, pushers, sign_on,
@@ -94,7 +94,10 @@ pub fn import(txn: &mut Txn, user: &UserId, login: Login) {
 fn start(txn: &mut Txn, user: &UserId, login: Login, imported: Added<bool, 6>) {
     let Login { session, display_name, ts, life } = login;
     let row = match DEVICES.get(txn, (user, &session.device)) {
-        Some(known) => DeviceRow { last_login_ts: ts, imported, ..known },
+        Some(known) => {
+            dehydrated::forget(txn, user, &session.device);
+            DeviceRow { last_login_ts: ts, imported, ..known }
+        }
         None => DeviceRow { display_name, last_login_ts: ts, keys: None, imported },
     };
     DEVICES.put(txn, (user, &session.device), &row);
@@ -183,6 +186,7 @@ pub fn remove(txn: &mut Txn, user: &UserId, device: OwnedDeviceId) {
         LAST_USES.delete(txn, (user, &device));
     }
     sign_on::forget_refreshes(txn, user, &device);
+    dehydrated::forget(txn, user, &device);
     pre_keys::clear(txn, user, &device);
     inbox::clear(txn, user, &device);
     pushers::clear(txn, user, &device);

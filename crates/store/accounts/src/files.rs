@@ -62,6 +62,11 @@ fn count_upload(txn: &mut Txn, command: CountUpload) -> Result<()> {
     // Its token was checked before the file came, which may have taken minutes.
     active(txn, &user)?;
     require_free(txn, &user)?;
+    let bytes = match UPLOADS.get(txn, (&user, &upload.id)) {
+        Some(listed) if listed.bytes >= upload.bytes => return Ok(()),
+        Some(listed) => upload.bytes - listed.bytes,
+        None => bytes,
+    };
     let total = uploaded_bytes(txn, &user).saturating_add(bytes);
     if total > quota_bytes {
         let mib = quota_bytes >> 20;

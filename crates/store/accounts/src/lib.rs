@@ -19,6 +19,7 @@ mod backup;
 mod copies;
 mod cross_signing;
 mod default_rooms;
+mod dehydrated;
 mod delayed;
 mod device_keys;
 mod devices;
@@ -81,6 +82,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     copies::register(builder);
     cross_signing::register(builder);
     default_rooms::register(builder);
+    dehydrated::register(builder);
     delayed::register(builder);
     device_keys::register(builder);
     devices::register(builder);

@@ -27,6 +27,7 @@ mod memo;
 mod migrations;
 #[cfg(next_release)]
 pub mod next_release;
+mod notifications;
 mod old_alerts;
 mod oversight;
 mod people;
@@ -121,6 +122,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(finding::list_networks)
         .query(finding::search_members)
         .query(dates::find)
+        .query(notifications::list)
         .query(finding::read_bans)
         .query(relations::read_threads)
         .quick_query(move |view, query| Ok(finding::describe(view, &describing, query)))

@@ -225,6 +225,26 @@ pub fn tally_before(rows: &Rows, room: &RoomId, Place { commit, index }: Place) 
     events::indexed(rows, room, &run.expect("a commit's runs are unbroken").ids[offset]).tally
 }
 
+/// The event that raised an alert, if that was by commit `upto` and has not been purged.
+pub fn with_alert(rows: &Rows, room: &RoomId, number: u64, upto: CommitNo) -> Option<Stored> {
+    let reaching = |at| last_upto(rows, room, CommitNo(at)).filter(|it| it.1.notifying >= number);
+    let (mut first, mut last) = (purged_upto(rows, room).0, reaching(upto.0)?.0.0);
+    // Most are sought from just after them, so the steps back begin small.
+    let mut step = 1;
+    while first < last {
+        let probe = last - step.min((last - first).div_ceil(2));
+        match reaching(probe) {
+            Some((commit, _)) => (last, step) = (commit.0, step.saturating_mul(16)),
+            None => first = probe + 1,
+        }
+    }
+    let mut runs =
+        TIMELINE.range(rows, (room, CommitNo(last), 0)..=(room, CommitNo(last), i64::MAX));
+    let run = runs.find(|run| run.value.tally.notifying >= number)?;
+    let mut events = run.value.ids.iter().filter_map(|id| events::find(rows, room, id));
+    events.find(|it| it.tally.notifying >= number).filter(|it| it.tally.notifying == number)
+}
+
 /// Every event up to the horizon.
 pub fn newest_first(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Stored> {
     let first = purged_upto(rows, room).min(rows.upto());

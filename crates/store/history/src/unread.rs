@@ -117,7 +117,7 @@ impl Member<'_> {
     }
 
     /// Does to each of `open` what [`CountingRules::urgency`] does to one alert.
-    fn judge(
+    pub fn judge(
         self,
         index: &Index,
         rules: &CountingRules,
@@ -160,9 +160,9 @@ fn span(numbers: &Numbers) -> RangeInclusive<u64> {
 }
 
 #[derive(Default)]
-struct Verdicts {
-    notifying: Numbers,
-    highlighting: Numbers,
+pub struct Verdicts {
+    pub notifying: Numbers,
+    pub highlighting: Numbers,
 }
 
 impl Verdicts {

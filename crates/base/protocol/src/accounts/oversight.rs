@@ -151,6 +151,7 @@ request!(Command DeactivateAsOperator by user -> () {
 });
 
 /// Lists the file as the account's, and adds to its total of uploads, unless that would pass `quota_bytes`.
+/// An id that is listed already counts once, with the larger size.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountUpload {
     pub user: OwnedUserId,

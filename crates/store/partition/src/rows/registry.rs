@@ -155,6 +155,7 @@ pub enum TableNo {
     Devices = 114,
     ProfileChanges = 115,
     ProfileFields = 1463,
+    DehydratedDevices = 1581,
     LastUses = 1255,
     DevicesByShard = 1411,
     Locked = 116,

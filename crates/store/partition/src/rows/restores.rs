@@ -40,6 +40,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             Backings, RegistrationTokens, TokenTerms, Admitted, Sharers, ServerPolicy,
             BridgeRegistry, BridgeRegistryCopy, BridgeRegistryEdition, FileMarks, BlockedRooms,
             Shutdowns, WholePurges, RedactionTasks, DueLeaves, ServerKeys, DevicesByShard,
+            DehydratedDevices,
         ]),
         (Restored::GoesBack, "", &[
             LedgerHead, Commits, PositionRuns, PositionRunStarts, CommandReplies, Jobs,

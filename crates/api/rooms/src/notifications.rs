@@ -1,0 +1,172 @@
+//! [`GET /notifications`](https://spec.matrix.org/v1.16/client-server-api/#listing-notifications).
+//!
+//! It lists what counts or has counted as unread, by the user's push rules of today. Each partition on
+//! which they have rooms gives its newest, and the newest of all those are read as `/event` reads them.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use futures::future::try_join_all;
+use halyard_answer::{PageToken, Settings};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable};
+use halyard_model::{Cursor, Error, Frontier, Membership, PartitionId, Result};
+use halyard_protocol::{
+    accounts::LoadAccounts,
+    history::MemberRoom,
+    notifications::{ListNotifications, Notified},
+};
+use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
+use ruma::{
+    OwnedRoomId, UserId, api::client::push::get_notifications::v3::Request, push::Action,
+    serde::Raw,
+};
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use crate::{reader::Reader, threads::Bundles};
+
+const DEFAULT_LIMIT: u32 = 50;
+const LARGEST_LIMIT: u32 = 100;
+
+#[derive(Serialize)]
+pub struct Response {
+    notifications: Vec<Notification>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_token: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Notification {
+    actions: Value,
+    event: Raw<()>,
+    read: bool,
+    room_id: OwnedRoomId,
+    ts: u64,
+}
+
+pub async fn list(
+    ctx: Ctx,
+    request: Repeatable<Client<Request>>,
+) -> ApiResult<JsonReply<Response>> {
+    let Repeatable(life, Client { user, device, body, .. }) = request;
+    if ctx.cluster.format() < ListNotifications::SINCE {
+        let advice =
+            "Notifications are listed once the server's operator has finalized its upgrade";
+        return Err(Error::refused(404, "M_UNRECOGNIZED", advice).into());
+    }
+    let limit = body.limit.map_or(DEFAULT_LIMIT, |it| it.try_into().unwrap_or(LARGEST_LIMIT));
+    let only_highlights = match body.only.as_deref() {
+        None | Some("") => false,
+        Some("highlight") => true,
+        Some(_) => return Err(Error::invalid_param("`only` can only be highlight").into()),
+    };
+    if limit == 0 {
+        return Err(Error::invalid_param("`limit` must be at least 1").into());
+    }
+    let (limit, rooms) = (limit.min(LARGEST_LIMIT), ctx.worker.rooms_of(&user).await?);
+    let (frontier, tokens) = (&ctx.feed.current(), ctx.worker.tokens());
+    let before = match body.from.filter(|token| !token.is_empty()) {
+        Some(token) => tokens.parse_page(&token, frontier)?.upper_bound(),
+        None => Cursor::end_of(frontier.position),
+    };
+    let (settings, rules) = rules_of(&ctx, frontier, &user).await?;
+    let (user, device) = (&user, &device);
+    let query = ListNotifications {
+        user: user.clone(),
+        rooms: vec![],
+        before,
+        only_highlights,
+        limit: limit + 1,
+    };
+    let lists = by_partition(query, frontier, rooms, &settings).into_iter();
+    let lists =
+        lists.map(|(partition, query)| ctx.cluster.read_partition(frontier, partition, query));
+    let mut found = Vec::from_iter(try_join_all(lists).await?.into_iter().flatten());
+    found.sort_unstable_by_key(|it| Reverse(it.entry.cursor));
+    let has_more = found.len() > limit as usize;
+    found.truncate(limit as usize);
+    let last = found.last().filter(|_| has_more);
+    let next_token = last.map(|it| tokens.print_page(PageToken::before(it.entry.cursor), frontier));
+
+    let mut by_room = BTreeMap::<_, Vec<_>>::new();
+    found.into_iter().for_each(|it| by_room.entry(it.room.clone()).or_default().push(it));
+    let shown = by_room.into_iter().map(|(room, found)| async {
+        let reader = Reader::open(ctx.clone(), room, user.clone()).await?;
+        show(reader.on_device(device, life), &rules, found).await
+    });
+    let mut shown = Vec::from_iter(try_join_all(shown).await?.into_iter().flatten());
+    shown.sort_unstable_by_key(|(cursor, _)| Reverse(*cursor));
+    let notifications = shown.into_iter().map(|(_, notification)| notification).collect();
+    Ok(JsonReply(Response { notifications, next_token }))
+}
+
+async fn rules_of(ctx: &Ctx, frontier: &Frontier, user: &UserId) -> Result<(Settings, PushRules)> {
+    let query = LoadAccounts { users: vec![user.into()] };
+    let partition = frontier.map.partition_of(user.as_str());
+    let accounts = ctx.cluster.read_partition(frontier, partition, query).await?;
+    let written = Vec::from_iter(accounts.into_iter().flatten().flat_map(|it| it.settings));
+    let mut settings = Settings::default();
+    written.iter().for_each(|data| settings.take_in(user, data));
+    let rules = written.iter().find(|data| data.kind == PUSH_RULES).map(|data| &data.content);
+    Ok((settings, PushRules::parse(user, rules)))
+}
+
+/// A copy of `query` for each partition, with the joined rooms that it has.
+fn by_partition(
+    query: ListNotifications,
+    frontier: &Frontier,
+    rooms: Vec<MemberRoom>,
+    settings: &Settings,
+) -> BTreeMap<PartitionId, ListNotifications> {
+    let mut queries = BTreeMap::new();
+    for room in rooms.into_iter().filter(|it| it.membership() == Some(Membership::Join)) {
+        let (rules, room) = (settings.counting_rules(&room.room), room.room);
+        let partition = frontier.map.partition_of(room.as_str());
+        let groups = &mut queries.entry(partition).or_insert_with(|| query.clone()).rooms;
+        match groups.iter_mut().find(|(known, _)| *known == rules) {
+            Some((_, alike)) => alike.push(room),
+            None => groups.push((rules, vec![room])),
+        }
+    }
+    queries
+}
+
+/// All are of the reader's room.
+async fn show(
+    reader: Reader,
+    rules: &PushRules,
+    found: Vec<Notified>,
+) -> Result<Vec<(Cursor, Notification)>> {
+    let entries = Vec::from_iter(found.iter().map(|it| it.entry.clone()));
+    let (bundles, mut shown) = (Bundles::read(&reader, &entries).await?, Vec::new());
+    for notified in found {
+        let Notified { entry, is_read, .. } = &notified;
+        let event = &entry.event.event;
+        if event.unsigned.redacted_because.is_none() && reader.sees(entry).await? {
+            let notification = Notification {
+                actions: actions(&reader.user, rules, &notified),
+                event: bundles.render(entry),
+                read: *is_read,
+                room_id: notified.room.clone(),
+                ts: event.origin_server_ts,
+            };
+            shown.push((entry.cursor, notification));
+        }
+    }
+    Ok(shown)
+}
+
+/// Those of the rule that the event meets. A rule that needs the room's state or much time is not found
+/// again here, and stands as the least that gives the store's verdict.
+fn actions(user: &UserId, rules: &PushRules, notified: &Notified) -> Value {
+    let Notified { room, entry, joined, is_highlight, .. } = notified;
+    let (effort, no_state) = (Effort::brief(), |_: &str| None);
+    let mut subject = Subject::new(&entry.event.event, room, *joined, &no_state, &effort);
+    let actions = rules.actions(&mut subject, &display_name(user, None));
+    let agrees = actions.iter().any(Action::should_notify)
+        && actions.iter().any(Action::is_highlight) == *is_highlight;
+    match is_highlight {
+        _ if agrees && !effort.has_run_out() => json!(actions),
+        true => json!(["notify", { "set_tweak": "highlight" }]),
+        false => json!(["notify"]),
+    }
+}

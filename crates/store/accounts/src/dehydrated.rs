@@ -1,0 +1,65 @@
+//! A dehydrated device is an ordinary one without a token, and with a row here.
+
+use halyard_model::{Error, Json, Result};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
+use halyard_protocol::accounts::{
+    DEHYDRATION_SINCE, Dehydrate, DeleteDehydrated, Devices, ReadDehydrated,
+};
+use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
+
+use crate::{accounts, check_size, device_keys, devices, tables::DEVICES};
+
+/// By device, so that a restore copies the row with its device.
+pub const DEHYDRATED: Table<(OwnedUserId, OwnedDeviceId), Json> =
+    Table::new(TableNo::DehydratedDevices).undoable();
+
+const MAX_DATA_BYTES: usize = 256 << 10;
+const ORDER_KEY: &str = "dehydrated device";
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .slow_command(dehydrate)
+        .slow_command(|txn, DeleteDehydrated { user }| {
+            txn.in_order(&[ORDER_KEY])?;
+            let mut all = listed(txn, &user);
+            devices::delete(txn, &user, Devices::These(all.clone()))?;
+            Ok(all.pop())
+        })
+        .quick_query(|view, ReadDehydrated { user }| {
+            Ok(DEHYDRATED.scan(view, (&user,)).next_back().map(|row| (row.key.1, row.value)))
+        });
+}
+
+/// More than one only after a restore that has joined two histories.
+fn listed(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
+    DEHYDRATED.scan(rows, (user,)).map(|row| row.key.1).collect()
+}
+
+fn dehydrate(txn: &mut Txn, Dehydrate { login, data, keys }: Dehydrate) -> Result<()> {
+    if txn.format() < DEHYDRATION_SINCE {
+        return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
+    }
+    let (user, device) = (keys.user.clone(), keys.device.clone());
+    accounts::active(txn, &user)?;
+    check_size("A dehydrated device's data", data.as_str(), MAX_DATA_BYTES)?;
+    txn.in_order(&[ORDER_KEY])?;
+    // A retry finds its own device, which keeps the messages that it has got since.
+    let (same, others): (Vec<_>, _) = listed(txn, &user).into_iter().partition(|it| *it == device);
+    if same.is_empty() && DEVICES.contains(txn, (&user, &device)) {
+        return Err(Error::invalid_param("Another of your devices has this id"));
+    }
+    devices::delete(txn, &user, Devices::These(others))?;
+    if same.is_empty() {
+        accounts::start_session(txn, &user, login)?;
+    }
+    DEHYDRATED.put(txn, (&user, &device), &data);
+    device_keys::upload(txn, keys).map(drop)
+}
+
+/// For a device that is deleted, or that a login has named.
+pub fn forget(txn: &mut Txn, user: &UserId, device: &DeviceId) {
+    // The release before must not be sent even a deletion in this table.
+    if DEHYDRATED.contains(txn, (user, device)) {
+        DEHYDRATED.delete(txn, (user, device));
+    }
+}
