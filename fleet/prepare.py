@@ -98,7 +98,10 @@ def prepare(args: Namespace, has_proxies: bool = False) -> Layout:
         layout.faults.extend(node_trials.add_trials(workload, layout, args.node_trials, *times))
     write_toml(folder / "workload.toml", workload)
     servers = remotes.get("servers", 0)
-    write_toml(folder / "plan.toml", plan(layout, partitions, servers, has_proxies))
+    planned = plan(layout, partitions, servers, has_proxies)
+    if workload.get("presence_s"):
+        planned["clients"]["presence"] = True
+    write_toml(folder / "plan.toml", planned)
     halyard(args.halyard, "sim", "check", folder / "workload.toml")
     # The build that plays the nodes writes their files, so that it accepts them.
     server = args.server or args.halyard

@@ -193,6 +193,7 @@ became of each decision.
 | [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
 | [Busy neighbours, at two sizes](neighbours-at-two-sizes.md) | A case for each, and a transaction's events go to their room without a read | Stands |
 | [Small things for staff](small-things-for-staff.md) | Finding everyone, default rooms, profile fields and dates keep no row for a message | Stands |
+| [Presence](presence.md) | Each worker has the whole table, which is merged along a tree outside the log | Stands |
 | [Link previews](link-previews.md) | The guard is in the resolver, and only a small picture is stored | Stands |
 | [Push](push.md) | A cursor for each pusher, off a message's path | **In part.** It is the path for backlogs. [The usual one](pushing-from-memory.md) reads no store |
 | [Pushing from memory](pushing-from-memory.md) | The worker's cache chooses and counts, one mark stands for many cursors, and queued rows come with the feed | Stands |

@@ -1,4 +1,4 @@
-"""Notifications, dehydrated devices, late uploads and previews, on a cluster that loses a store halfway."""
+"""Notifications, dehydrated devices, uploads, previews and presence, while a node is lost."""
 
 import asyncio
 import os
@@ -13,7 +13,7 @@ import aiohttp
 import pytest
 from mautrix.client import ClientAPI
 
-from servers import HERE, Halyard, eventually
+from servers import AFTER_503, HERE, POOL, Halyard, User, eventually
 
 
 @pytest.fixture
@@ -22,7 +22,7 @@ def server(tmp_path: Path) -> Iterator[Halyard]:
         server = Halyard("small.test")
         running.callback(server.stop)
         previews = {"link_previews": "true", "preview_allowed_ranges": "127.0.0.1/32"}
-        server.start(tmp_path, {}, "--no-restart", **previews)
+        server.start(tmp_path, {}, "--no-restart", presence="true", **previews)
         yield server
 
 
@@ -95,3 +95,34 @@ def test_mentions_are_listed_and_links_and_files_are_shown(
         "GET", f"/v1/media/download/{preview['og:image'][6:]}", token=bob.token
     )
     assert (preview["og:title"], preview["matrix:image:size"]) == ("Knots", len(picture))
+
+
+def test_clients_see_who_is_online_though_a_sync_node_dies(
+    server: Halyard, log_in: Callable
+) -> None:
+    ann, bob = (log_in("matrix-js-sdk", server.register(name)) for name in ("ann", "bob"))
+    room = ann.user.create_room(encrypted=False)
+    bob.join(room)
+
+    def bob_sees(user: User, *presence: str | None) -> None:
+        eventually(
+            f"Bob sees {presence}", lambda: bob.ask("presence", user=user.id) == list(presence)
+        )
+
+    ann.ask("set_presence", presence="online", message="Here")
+    bob_sees(ann.user, "online", "Here")
+    # Cara's device is at the other sync node, which is the one that dies.
+    other, cara = server.nodes("sync")[1], server.register("cara")
+    cara.call("POST", f"/join/{room}", {})
+    POOL.request(
+        "GET",
+        f"{other['client_url']}/_matrix/client/v3/sync?access_token={cara.token}",
+        retries=AFTER_503,
+    )
+    bob_sees(cara, "online", None)
+    os.kill(other["pid"], signal.SIGKILL)
+    cara.call("GET", "/sync?set_presence=unavailable")
+    bob_sees(cara, "unavailable", None)
+    ann.ask("set_sync_presence", presence="unavailable")
+    bob.send(room, "This ends Ann's poll")
+    bob_sees(ann.user, "unavailable", "Here")

@@ -67,7 +67,7 @@ class Halyard(Server):
 
 
 class Synapse(Server):
-    async def start(self, peers: dict[str, str], authority: Authority) -> None:
+    async def start(self, peers: dict[str, str], authority: Authority, **more: object) -> None:
         database = str(self.directory / "synapse.db") if self.world.in_memory else ":memory:"
         self.database = self.world.cleanup.enter_context(
             contextlib.closing(sqlite3.connect(database))
@@ -75,7 +75,7 @@ class Synapse(Server):
         self.database.execute("PRAGMA journal_mode = WAL")
         where = {"name": self.name, "port": self.listen, "directory": self.directory}
         settings = {"database": {"name": "sqlite3", "args": {"database": database}}}
-        how = {"peers": peers, "authority": authority, **settings}
+        how = {"peers": peers, "authority": authority, **settings, **more}
         self.process = await asyncio.to_thread(start_synapse, self.world.cleanup, **where, **how)
         self.peers = {name: f"https://{name}" for name in peers}
 
@@ -130,14 +130,17 @@ class World:
         else:
             shutil.rmtree(self.directory)
 
-    async def halyard_and_synapse(self, others: Sequence[str] = ()) -> tuple[Halyard, Synapse]:
+    async def halyard_and_synapse(
+        self, others: Sequence[str] = (), presence: bool = False
+    ) -> tuple[Halyard, Synapse]:
         """Each is named after the TLS proxy in front of it, so that no name needs DNS."""
         authority, halyard, synapse = self.authority, Halyard(self), Synapse(self)
         self.links = [await Link.to(server.port, authority.tls) for server in (halyard, synapse)]
         halyard.name, synapse.name = (link.address for link in self.links)
         peers = {name: f"https://{name}" for name in [synapse.name, *others]}
-        await halyard.start("cluster", peers, "--federation-ca", authority.file)
-        await synapse.start([halyard.name, *others], authority)
+        keys = {"HALYARD__CLIENTS__PRESENCE": "true"} if presence else {}
+        await halyard.start("cluster", peers, "--federation-ca", authority.file, **keys)
+        await synapse.start([halyard.name, *others], authority, presence={"enabled": presence})
         return halyard, synapse
 
     def set_cut(self, is_cut: bool) -> None:

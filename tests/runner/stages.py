@@ -124,7 +124,16 @@ def last_release(stage: str) -> Iterator[Job]:
 
 
 def interop(stage: str) -> Iterator[Job]:
-    plays = ["handshakes", "pictures", "bucket", "irc_bridge", "splits", "verdicts", "crossings"]
+    plays = [
+        "handshakes",
+        "pictures",
+        "presence",
+        "bucket",
+        "irc_bridge",
+        "splits",
+        "verdicts",
+        "crossings",
+    ]
     plays += [
         "honest --gentle --rooms 4",
         "honest --rooms 4",

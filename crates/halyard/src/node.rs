@@ -292,7 +292,14 @@ impl Node {
         let peers = Peers::new(self.identity.clone(), &settings, cluster.clone())?;
         cluster.guard_outlet();
         peers.send_through(cluster.outlet().clone());
-        let worker_config = halyard_worker::Config::new(&self.founding_secret);
+        let mut worker_config = halyard_worker::Config::new(&self.founding_secret);
+        worker_config.presence = clients.presence.then(|| {
+            halyard_presence::Presence::new(
+                server_name.clone(),
+                cluster.name(),
+                &self.founding_secret,
+            )
+        });
         let limiter = |burst, interval_ms| match clients.rate_limits {
             true => Limiter::new(burst, Duration::from_millis(interval_ms)),
             false => Limiter::unlimited(),

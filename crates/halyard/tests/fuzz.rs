@@ -62,12 +62,12 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn a_sync_token_reads_back_and_no_other_text_does(fields: [u64; 3], hint: Option<u32>, edits in edits()) {
+    fn a_sync_token_reads_back_and_no_other_text_does(fields: [u64; 3], hint: Option<u32>, mark: Option<[u8; 18]>, edits in edits()) {
         let tokens = Tokens::new(&[1; 32]);
         let [era, position, to_device] = fields;
         let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());
         let typing = halyard_answer::ShownTyping::Listed(hint.into_iter().map(halyard_model::Hint).collect());
-        let token = SyncToken { era: Era(era), position: Position(position), to_device, device, typing };
+        let token = SyncToken { era: Era(era), position: Position(position), to_device, device, typing, presence: mark.map(Box::new) };
         let text = tokens.print_sync(&token);
         prop_assert_eq!(tokens.parse_sync(&text), Ok(token));
         let other = edited(&text, edits);

@@ -95,6 +95,10 @@ await serve(
       await crypto.loadSessionBackupPrivateKeyFromSecretStorage();
       return (await crypto.restoreKeyBackup()).imported;
     },
+    // As Element Web does when its user goes idle. It takes effect with the next poll.
+    set_sync_presence: ({ presence }) => client.setSyncPresence(presence),
+    set_presence: ({ presence, message }) => client.setPresence({ presence, status_msg: message }),
+    presence: ({ user }) => [client.getUser(user)?.presence, client.getUser(user)?.presenceStatusMsg],
     dehydrate: () => crypto.startDehydration(),
     log_out: async () => void (await client.logout(true)),
     // As Element Web's panel of notifications asks.

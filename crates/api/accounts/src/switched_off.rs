@@ -1,37 +1,13 @@
-//! Presence, peeking and third-party ids are not offered. Clients ask anyway, and
+//! Peeking and third-party ids are not offered. Clients ask anyway, and
 //! some show an error or hang on a 404, so these answer that there is nothing, or refuse.
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
 use halyard_model::Error;
-use ruma::{
-    api::client::{
-        account::get_3pids,
-        peeking::get_current_state,
-        presence::{get_presence, set_presence},
-    },
-    presence::PresenceState,
-};
+use ruma::api::client::{account::get_3pids, peeking::get_current_state};
 use serde_json::{Value, json};
 
-use crate::check_own;
-
 pub fn routes() -> Routes {
-    Routes::new().ruma(get_presence).ruma(set_presence).ruma(peek).ruma(get_third_party_ids)
-}
-
-async fn get_presence(
-    _: Ctx,
-    _: Client<get_presence::v3::Request>,
-) -> ApiResult<get_presence::v3::Response> {
-    Ok(get_presence::v3::Response::new(PresenceState::Offline))
-}
-
-async fn set_presence(
-    _: Ctx,
-    Client { user, body, .. }: Client<set_presence::v3::Request>,
-) -> ApiResult<set_presence::v3::Response> {
-    check_own(&user, &body.user_id)?;
-    Ok(set_presence::v3::Response::new())
+    Routes::new().ruma(peek).ruma(get_third_party_ids)
 }
 
 async fn peek(

@@ -25,6 +25,7 @@ mod originals;
 mod outside;
 mod pages;
 mod pending;
+mod presence;
 mod preview;
 mod refusals;
 mod rejoiners;

@@ -16,7 +16,7 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 
-use crate::{spool, transaction::Load};
+use crate::{presence, spool, transaction::Load};
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
@@ -36,8 +36,11 @@ pub async fn receive(
         .filter_map(|it| Raw::<()>::from_json(it.clone()).get_field("room_id").ok()?);
     ctx.quotas.require_room(&ctx.cluster, rooms.chain(body.edus.iter().flat_map(stored_with)))?;
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
+    let presence = presence::among(&ctx, &body.edus);
     let taken = spool::take_or_keep(&ctx, &origin, Load { pdus: body.pdus, edus: body.edus }).await;
     let (verdicts, progress) = taken.map_err(Error::in_doubt)?;
+    // After the events, which may be the joins that give these users their rooms.
+    presence::receive(&ctx, &origin, presence);
     let status = match progress {
         Progress::Stored => StatusCode::ACCEPTED,
         Progress::Applied => StatusCode::OK,
@@ -51,7 +54,7 @@ fn stored_with(edu: &Raw<Edu>) -> Vec<String> {
     let content: Object = edu.get_field("content").ok().flatten().unwrap_or_default();
     let field = |name| content.get(name).map_or("", |it| it.get());
     match edu.get_field::<String>("edu_type").ok().flatten().as_deref() {
-        Some("m.typing") => Vec::new(),
+        Some("m.typing" | "m.presence") => Vec::new(),
         Some("m.receipt") => content.into_keys().collect(),
         Some("m.direct_to_device") => serde_json::from_str::<Object>(field("messages"))
             .unwrap_or_default()

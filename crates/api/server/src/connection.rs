@@ -290,6 +290,6 @@ mod tests {
 
     #[test]
     fn a_connection_holds_little_while_its_poll_is_parked() {
-        assert!(size_of::<Row<Connection>>() <= 752, "{}", size_of::<Row<Connection>>());
+        assert!(size_of::<Row<Connection>>() <= 760, "{}", size_of::<Row<Connection>>());
     }
 }

@@ -79,6 +79,7 @@ fn router(
     routes
         .merge(halyard_media::routes(media))
         .merge(halyard_moderation::routes(media))
+        .merge(halyard_presence_api::start(&ctx))
         .merge(halyard_previews::start(&ctx, media))
         .into_router(ctx.clone())
         .merge(halyard_media::upload_route(ctx.clone(), media))

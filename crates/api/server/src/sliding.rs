@@ -62,9 +62,7 @@ fn take_parameters<'a>(
         return Ok([body, &[]]);
     }
     let Parameters { pos, timeout, set_presence } = SlidingRequest::decode(body)?;
-    if !matches!(set_presence.as_deref(), None | Some("online" | "offline" | "unavailable")) {
-        return Err(Error::invalid_param("set_presence must be online, offline or unavailable"));
-    }
+    asked.params.set_presence = set_presence.map(|name| name.parse()).transpose()?;
     asked.set_timeout(timeout.unwrap_or(0));
     let since = pos.map(|pos| serde_json::from_str(pos.get())).transpose();
     asked.params.since = since.map_err(|_| Error::bad_json("pos must be a string"))?;

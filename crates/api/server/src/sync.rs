@@ -118,6 +118,8 @@ impl Asked {
                 name if Some(name) == token_name(sliding) => {
                     params.since = Some(parameter.value().into_owned());
                 }
+                "set_presence" if parameter.value().is_empty() => {}
+                "set_presence" => params.set_presence = Some(parameter.value().parse()?),
                 _ if sliding.is_some() => {}
                 "filter" => params.filter = Some(parameter.shared_value()),
                 "full_state" => params.full_state = value(parameter)?,

@@ -66,6 +66,9 @@ pub struct AccountData {
 /// The account data by which a user [blocks invites](https://spec.matrix.org/v1.18/client-server-api/#invite-permission).
 pub const INVITE_PERMISSION: &str = "m.invite_permission_config";
 
+/// The account data that holds the `status_msg` of a user's presence.
+pub const PRESENCE_MESSAGE: &str = "org.halyard.presence";
+
 pub fn blocks_invites(permission: &Json) -> bool {
     permission.parse::<serde_json::Value>().is_ok_and(|it| it["default_action"] == "block")
 }

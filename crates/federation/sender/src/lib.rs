@@ -28,6 +28,7 @@ use halyard_model::{Error, Frontier, Result};
 use halyard_peers::Peers;
 use halyard_protocol::outgoing::SENDING;
 use halyard_runner::in_shifts;
+pub use nudges::send_fleeting;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 

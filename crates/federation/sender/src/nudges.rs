@@ -1,9 +1,10 @@
-//! What reaches a destination's owner outside the queues, and may be lost on the way: typing,
+//! What reaches a destination's owner outside the queues, and may be lost on the way: typing, presence,
 //! word that the destination is up, and redactions of what it is still owed.
 
 use std::{collections::HashMap, time::Duration};
 
 use futures::future::join_all;
+use halyard_cluster::Cluster;
 use halyard_model::{Json, TypingRecord};
 use halyard_protocol::{
     history::ReadServers,
@@ -70,14 +71,19 @@ pub fn start(sender: &Sender) {
     network.spawn(pass_on_heard(sender.clone()));
 }
 
-async fn send(sender: &Sender, nudges: Vec<(OwnedServerName, Nudge)>) {
+/// Hands each EDU to the owner of its destination, which drops it sooner than keep it.
+pub async fn send_fleeting(cluster: &Cluster, edus: Vec<(OwnedServerName, Json)>) {
+    send(cluster, edus.into_iter().map(|(server, edu)| (server, Nudge::Edu(edu))).collect()).await;
+}
+
+async fn send(cluster: &Cluster, nudges: Vec<(OwnedServerName, Nudge)>) {
     let mut by_slot = HashMap::<_, Vec<_>>::new();
     for nudge in nudges {
         by_slot.entry(Slots::of(&nudge.0)).or_default().push(nudge);
     }
-    let map = sender.cluster.map();
+    let map = cluster.map();
     let calls = by_slot.into_iter().filter_map(|(slot, nudges)| {
-        let call = sender.cluster.network().call(&owner(&map, slot)?.1.address, Nudges(nudges));
+        let call = cluster.network().call(&owner(&map, slot)?.1.address, Nudges(nudges));
         Some(timeout(NUDGE_TIMEOUT, call))
     });
     join_all(calls).await;
@@ -94,7 +100,7 @@ async fn pass_on_heard(sender: Sender) {
         };
         if passed_on.get(&server).is_none_or(|last| last.elapsed() >= HEARD_AT_MOST_EVERY) {
             passed_on.insert(server.clone(), Instant::now());
-            send(&sender, vec![(server, Nudge::Heard)]).await;
+            send(&sender.cluster, vec![(server, Nudge::Heard)]).await;
         }
     }
 }
@@ -118,6 +124,6 @@ pub async fn send_typing(sender: &Sender, mut typed: mpsc::Receiver<TypingRecord
                     servers.into_iter().flatten().filter(|it| !sender.peers.identity().is_ours(it));
                 others.map(move |server| (server, Nudge::Edu(edu.clone())))
             });
-        send(sender, join_all(addressed).await.into_iter().flatten().collect()).await;
+        send(&sender.cluster, join_all(addressed).await.into_iter().flatten().collect()).await;
     }
 }

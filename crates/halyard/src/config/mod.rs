@@ -109,6 +109,10 @@ pub struct Clients {
     pub list_everyone: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub default_rooms: Vec<ruma::OwnedRoomOrAliasId>,
+    /// Shows who is online. Off because it tells other users and servers when each person is at their screen,
+    /// which an upgrade must not begin unasked. Turn it on if they may know. See `journal/presence.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub presence: bool,
     /// Off because it has the server fetch what users name. See `journal/link-previews.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub link_previews: bool,
@@ -223,6 +227,7 @@ impl Default for Clients {
             public_url: None,
             list_everyone: false,
             default_rooms: Vec::new(),
+            presence: false,
             link_previews: false,
             preview_allowed_ranges: Vec::new(),
             preview_denied_ranges: Vec::new(),

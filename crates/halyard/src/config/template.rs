@@ -135,6 +135,8 @@ trusted_proxies = {trusted_proxies}
 {list_everyone}
 # Public rooms that each new person is joined to.
 {default_rooms}
+# Whether those who share a room see who is online, also on other servers.
+{presence}
 # Whether the server fetches the pages that users link to, so that clients can show a preview.
 {link_previews}
 # It fetches only from public addresses and from the allowed ranges, and never from the denied ones.
@@ -189,6 +191,7 @@ notaries = {notaries}
                 optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
             list_everyone = optional("list_everyone", &clients.list_everyone.then_some(true), "true"),
             default_rooms = listed("default_rooms", &clients.default_rooms, "[\"#hall:example.org\"]"),
+            presence = optional("presence", &clients.presence.then_some(true), "true"),
             link_previews = optional("link_previews", &clients.link_previews.then_some(true), "true"),
             preview_allowed_ranges =
                 listed("preview_allowed_ranges", &clients.preview_allowed_ranges, "[\"10.1.2.0/24\"]"),

@@ -14,6 +14,7 @@ mod moderation;
 mod notifications;
 mod oversight;
 mod parameters;
+mod presence;
 mod previews;
 mod private_data;
 mod profiles_and_aliases;

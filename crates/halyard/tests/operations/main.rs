@@ -19,6 +19,7 @@ mod moving;
 mod newcomers;
 mod nodes;
 mod one_dead;
+mod presence;
 mod purging;
 mod pushing;
 mod searching;

@@ -10,7 +10,7 @@ use crate::site::{LOGS, STORES, SYNCS, Site, assert_refused, eventually};
 
 const NODE: [&str; 1] = ["node-1"];
 
-async fn configure(site: &mut Site, nodes: &[&str], table: &str, keys: &str) -> Result<()> {
+pub async fn configure(site: &mut Site, nodes: &[&str], table: &str, keys: &str) -> Result<()> {
     site.kill(nodes).await?;
     for file in nodes.iter().map(|node| site.config(node)) {
         let config = fs::read_to_string(&file)?;

@@ -18,6 +18,8 @@ pub struct Response<'a> {
     rooms: Rooms<'a>,
     #[serde(borrow, default)]
     pub to_device: Events<Bare<'a>>,
+    #[serde(borrow, default)]
+    pub presence: Events<PresenceEvent<'a>>,
     #[serde(default)]
     pub device_lists: DeviceLists,
     #[serde(default, rename = "org.halyard.reset")]
@@ -108,6 +110,19 @@ pub struct Timeline<'a> {
 #[serde(default)]
 pub struct DeviceLists {
     pub changed: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub struct PresenceEvent<'a> {
+    #[serde(borrow)]
+    pub sender: Cow<'a, str>,
+    #[serde(borrow)]
+    pub content: PresenceContent<'a>,
+}
+
+#[derive(Deserialize)]
+pub struct PresenceContent<'a> {
+    pub presence: &'a str,
 }
 
 /// An event outside a room's graph.

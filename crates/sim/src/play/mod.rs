@@ -10,6 +10,7 @@ mod meter;
 mod owed;
 mod peers;
 mod poller;
+mod presence;
 mod pushes;
 mod refusals;
 mod saved;
@@ -77,7 +78,7 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     SavedWorld::check_possible(&plan, args)?;
     let (name, began) = (name_of_run(args), clock::now());
     let side = Side::start(&plan, None).await?;
-    let target = Target::open(plan.workload.target.get_ref(), &side).await?;
+    let target = Target::open(&plan.workload, &side).await?;
     let homeserver = with_admin(&target, args).await?;
     let (meeting, roll) = (format!("{name}-world"), Roll::new(plan.slice));
     let checked = [Some(&homeserver), homeserver.admin_listeners()].into_iter().flatten();
@@ -128,7 +129,7 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let forked = saved.as_mut().map(|saved| std::mem::take(&mut saved.forked));
     let bookmarks = saved.as_mut().map(|saved| std::mem::take(&mut saved.bookmarks));
     let side = Side::start(&plan, keys).await?;
-    let mut target = Target::open(plan.workload.target.get_ref(), &side).await?;
+    let mut target = Target::open(&plan.workload, &side).await?;
 
     let homeserver = with_admin(&target, args).await?;
     let roll = Roll::new(slice);

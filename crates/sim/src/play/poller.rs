@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, Sleep, sleep},
 };
 
-use super::world::World;
+use super::{presence::Rhythm, world::World};
 use crate::{
     Device,
     checks::{Carries, FILTERED_TYPE, Findings, Follower, Gaps, Promise, Role, Stream, Timing},
@@ -32,9 +32,7 @@ use crate::{
     workload::{ClientKind, Series},
 };
 
-const LONG_POLL: &str = "&timeout=30000";
-const LONG_SLIDE: Duration = Duration::from_secs(30);
-const NO_WAIT: &str = "&timeout=0";
+const LONG_POLL: Duration = Duration::from_secs(30);
 pub const INITIAL_LIMIT: u32 = 10;
 const INCREMENTAL_LIMIT: u32 = 100;
 /// How long a device keeps clear of a front that has failed it.
@@ -100,6 +98,7 @@ pub struct Poller {
     deadline: Pin<Box<Sleep>>,
     path: String,
     room_list: Option<RoomList>,
+    rhythm: Option<Rhythm>,
     /// Escaped, for `/sync`. Moves only once a response has been checked, so a poll can be dropped
     /// at any point.
     since: Option<String>,
@@ -133,6 +132,7 @@ impl Poller {
         let deadline = Box::pin(sleep(PATIENCE));
         let (connection, way, since) = Default::default();
         let mut poller = Self {
+            rhythm: Rhythm::of(&world.plan.workload),
             world,
             device,
             kind,
@@ -235,6 +235,9 @@ impl Poller {
             true => self.time_initial(&timing),
             false => self.tally(&findings, &timing, &answer, gaps.len()),
         }
+        if let Some(rhythm) = self.rhythm {
+            rhythm.observe(&response.presence.events, timing.end, &mut self.world.stats.local());
+        }
         self.report(findings);
         let since = self.since.get_or_insert_default();
         since.clear();
@@ -255,7 +258,9 @@ impl Poller {
         self.deadline.as_mut().reset(Instant::now() + PATIENCE);
         for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let since = self.since.as_deref().map_or(("", ""), |token| ("&since=", token));
-            let timeout = if is_long { LONG_POLL } else { NO_WAIT };
+            let wait = LONG_POLL * is_long.into();
+            let spoken = self.rhythm.map(|rhythm| rhythm.poll(&self.device.user_id, wait));
+            let (presence, wait) = spoken.unwrap_or((String::new(), wait));
             let asked = if is_first { first_asked } else { clock::now() };
             // A balancer chooses anew for each request, and so does this.
             let kept = self.way.as_ref().filter(|_| self.connection.is_some());
@@ -268,12 +273,13 @@ impl Poller {
                     Some(connection) => connection,
                     None => Box::pin(open(way, &self.device, self.kind)).await?,
                 };
-                let (token, wait) = (self.since.as_deref(), LONG_SLIDE * is_long.into());
+                let token = self.since.as_deref();
                 if let Some(list) = &self.room_list {
-                    return Box::pin(connection.post(list.request(token, wait))).await;
+                    let (path, body) = list.request(token, wait);
+                    return Box::pin(connection.post((path + &presence, body))).await;
                 }
                 if self.kind.dialect.slides() {
-                    let request = match self.follower.carries() {
+                    let (path, body) = match self.follower.carries() {
                         Carries::Encryption => element_x::encryption(token, wait),
                         // With another limit it would be a new list, whose rooms all come whole.
                         _ => sliding::request(
@@ -284,9 +290,12 @@ impl Poller {
                             self.kind.lazy,
                         ),
                     };
-                    return Box::pin(connection.post(request)).await;
+                    return Box::pin(connection.post((path + &presence, body))).await;
                 }
-                connection.get(&[&self.path, timeout, since.0, since.1]).await
+                let timeout = wait.as_millis().to_string();
+                connection
+                    .get(&[&self.path, "&timeout=", &timeout, &presence, since.0, since.1])
+                    .await
             };
             let (outcome, is_cut) = tokio::select! {
                 biased;

@@ -41,8 +41,8 @@ pub struct Target {
 }
 
 impl Target {
-    pub async fn open(settings: &workload::Target, side: &Side) -> Result<Self> {
-        let remotes = &side.remotes;
+    pub async fn open(workload: &workload::Workload, side: &Side) -> Result<Self> {
+        let (settings, remotes) = (workload.target.get_ref(), &side.remotes);
         let Some(topology) = settings.topology() else {
             let homeserver = Homeserver::new(&settings.server_name, &settings.urls)?;
             let reach = async |url| {
@@ -58,6 +58,11 @@ impl Target {
         let mut launch = Launch::new(std::env::current_exe()?, topology);
         launch.server_name.clone_from(&settings.server_name);
         launch.wrapper.clone_from(&settings.wrapper);
+        if workload.presence_s.0 > 0.0 {
+            launch
+                .wrapper
+                .splice(..0, ["env", "HALYARD__CLIENTS__PRESENCE=true"].map(String::from));
+        }
         let gateway = side.gateway.as_ref().map(|it| it.address);
         launch.flags.extend(gateway.map(|at| format!("--peer={GATEWAY_NAME}=http://{at}")));
         let launched = launch.start_serving(remotes).await?;

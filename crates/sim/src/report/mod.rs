@@ -76,6 +76,8 @@ pub enum Counter {
     FrontsBypassed,
     /// Times that a slice became absent from the roll call.
     Absences,
+    /// Times that a device was told that somebody is offline who polls.
+    ShownOffline,
     Violations,
 }
 

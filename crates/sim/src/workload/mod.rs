@@ -41,6 +41,9 @@ pub struct Workload {
     /// The world has had this long of the workload's messages and receipts before the run.
     #[serde(default)]
     pub age_s: UpTo<100_000_000>,
+    /// Each account changes between online and idle this often. With 0, no device speaks of presence.
+    #[serde(default)]
+    pub presence_s: Seconds,
     #[serde(default = "promised_prompt")]
     pub prompt_s: Seconds,
     /// How long nothing must happen for polls to count as parked, or deliveries as over.

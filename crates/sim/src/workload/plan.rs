@@ -64,6 +64,7 @@ pub enum Series {
     Refusal,
     Reconnect,
     Lateness,
+    Presence,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -294,6 +295,7 @@ impl Plan {
             Series::Pushed => "message pushed".into(),
             Series::ToDevice => "to-device delivered".into(),
             Series::Signal => "typing, receipt, marker or keys".into(),
+            Series::Presence => "change of presence shown".into(),
             Series::Membership => "join, leave or ban delivered".into(),
             Series::FirstSync => "initial sync, cold".into(),
             Series::WarmInitialSync => "initial sync, warm".into(),

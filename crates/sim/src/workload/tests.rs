@@ -179,6 +179,14 @@ fn tern_lived_in_has_terns_traffic_in_thirty_rooms_each() {
 }
 
 #[test]
+fn tern_with_presence_adds_nothing_else() {
+    let settings = |text: &str| text.lines().filter(|it| !it.starts_with('#')).join("\n");
+    let text =
+        include_str!("../../../../workloads/tern-presence.toml").replace("presence_s = 600\n", "");
+    assert_eq!(settings(&text), settings(include_str!("../../../../workloads/tern-lived-in.toml")));
+}
+
+#[test]
 fn tern_with_pushers_adds_ten_thousand_pushes_a_second_and_nothing_else() {
     let (plain, text) = (
         include_str!("../../../../workloads/tern-lived-in.toml"),

@@ -4,7 +4,8 @@
 //! which is ahead of a reader still answers as of the reader's position.
 
 use halyard_model::{
-    AccountChange, AccountData, CommitNo, Error, INVITE_PERMISSION, Json, Position, Result,
+    AccountChange, AccountData, CommitNo, Error, INVITE_PERMISSION, Json, PRESENCE_MESSAGE,
+    Position, Result,
 };
 use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn, View};
 use halyard_protocol::{
@@ -31,7 +32,8 @@ const MAX_DATA_BYTES: usize = 1 << 20;
 const MAX_TOTAL_MIB: u64 = 256;
 const MAX_KIND_BYTES: usize = 255;
 const MAX_FILTER_BYTES: usize = 65_536;
-const SETTINGS: [&str; 3] = ["m.ignored_user_list", INVITE_PERMISSION, PUSH_RULES];
+const SETTINGS: [&str; 4] =
+    ["m.ignored_user_list", INVITE_PERMISSION, PRESENCE_MESSAGE, PUSH_RULES];
 
 pub fn register(builder: &mut Builder) {
     builder

@@ -41,6 +41,8 @@ pub struct Response<'a> {
     pub frontier: &'a Frontier,
     pub next_batch: SyncToken,
     pub key_counts: &'a KeyCounts,
+    /// Whole events, with commas between them.
+    pub presence: &'a [u8],
 }
 
 impl Response<'_> {
@@ -57,6 +59,9 @@ impl Response<'_> {
                 out.field("rooms").object(|out| out.field("join").object(rooms));
             }
             account_data(out, &update.account_data);
+            if !self.presence.is_empty() {
+                events(out, "presence", |out| out.raw(self.presence));
+            }
             if !update.to_device.is_empty() {
                 events(out, "to_device", |out| {
                     update.to_device.iter().for_each(|event| out.element().raw(event.as_str()));

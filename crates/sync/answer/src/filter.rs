@@ -3,8 +3,8 @@
 use halyard_model::{Error, Json, Result};
 use halyard_rules::split_path;
 use ruma::{
-    OwnedRoomId, RoomId,
-    api::client::filter::{EventFormat, FilterDefinition},
+    OwnedRoomId, OwnedUserId, RoomId, UserId,
+    api::client::filter::{self, EventFormat, FilterDefinition},
 };
 use serde_json::{Map, Value};
 
@@ -26,6 +26,7 @@ pub struct Filter {
     pub(crate) ephemeral: EventFilter,
     pub(crate) room_data: EventFilter,
     pub(crate) global_data: EventFilter,
+    presence: PresenceFilter,
     pub(crate) wants_typing: bool,
     pub(crate) wants_receipts: bool,
     pub(crate) wants_left_rooms: bool,
@@ -40,9 +41,23 @@ pub struct Filter {
     terms: Option<Terms>,
 }
 
+#[derive(Clone, Debug, Default)]
+struct PresenceFilter {
+    senders: Lists<OwnedUserId>,
+    limit: Option<usize>,
+}
+
+impl From<filter::Filter> for PresenceFilter {
+    fn from(mut written: filter::Filter) -> Self {
+        let senders = Lists::new(written.senders.take(), std::mem::take(&mut written.not_senders));
+        let rest = EventFilter::from(written);
+        Self { senders, limit: Some(if rest.allows_type("m.presence") { rest.limit } else { 0 }) }
+    }
+}
+
 impl Filter {
     pub fn parse(json: &str) -> Result<Self> {
-        let FilterDefinition { event_fields, event_format, account_data, room, .. } =
+        let FilterDefinition { event_fields, event_format, account_data, room, presence, .. } =
             serde_json::from_str(json)
                 .map_err(|error| Error::bad_json(format!("The filter is not valid: {error}")))?;
         let mut fields =
@@ -71,6 +86,7 @@ impl Filter {
             ephemeral,
             room_data: room.account_data.into(),
             global_data: account_data.into(),
+            presence: presence.into(),
             terms: None,
         };
         Ok(Self { terms: filter.work_out_terms(), ..filter })
@@ -123,6 +139,15 @@ impl Filter {
 
     pub(crate) fn allows_room(&self, room: &RoomId) -> bool {
         self.rooms.allow(room.as_str())
+    }
+
+    /// The most events of presence in an answer.
+    pub fn presence_limit(&self) -> usize {
+        self.presence.limit.unwrap_or(usize::MAX)
+    }
+
+    pub fn allows_presence_of(&self, user: &UserId) -> bool {
+        self.presence.senders.allow(user.as_str())
     }
 
     pub(crate) fn is_lazy(&self) -> bool {

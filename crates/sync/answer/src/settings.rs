@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    AccountData, CountingRules, Event, INVITE_PERMISSION, Ignored, Json, Position, blocks_invites,
+    AccountData, CountingRules, Event, INVITE_PERMISSION, Ignored, Json, PRESENCE_MESSAGE,
+    Position, blocks_invites,
 };
 use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
@@ -45,9 +46,11 @@ impl SettingsChange {
 }
 
 impl Settings {
+    /// Or are kept with it: the message of the user's presence shapes nothing here.
     pub fn depend_on(data: &AccountData) -> bool {
         data.room.is_none()
-            && [IGNORED_USERS, INVITE_PERMISSION, PUSH_RULES].contains(&data.kind.as_str())
+            && [IGNORED_USERS, INVITE_PERMISSION, PRESENCE_MESSAGE, PUSH_RULES]
+                .contains(&data.kind.as_str())
     }
 
     /// Completes all of an account's data, which has no push rules until its owner edits one.

@@ -33,14 +33,26 @@ pub struct SyncToken {
     pub to_device: u64,
     pub device: DeviceTag,
     pub typing: ShownTyping,
+    /// How far it has been told of presence, while that is on. Boxed, since each parked poll holds a token.
+    pub presence: Option<Box<PresenceMark>>,
 }
+
+/// Its length is one that typing never has, even together with that.
+pub type PresenceMark = [u8; 18];
 
 impl SyncToken {
     /// Stands for a token of the Synapse that had our name. No log has had its era, so it gets a reset.
     /// It acknowledges no to-device message, so that field is free to hold its [`synapse_ordering`].
     pub fn of_synapse(ordering: i64) -> Self {
         let (era, device, typing) = (SYNAPSE, DeviceTag(0), ShownTyping::default());
-        Self { era, position: Position(0), to_device: ordering.cast_unsigned(), device, typing }
+        Self {
+            era,
+            position: Position(0),
+            to_device: ordering.cast_unsigned(),
+            device,
+            typing,
+            presence: None,
+        }
     }
 
     pub fn is_of_synapse(&self) -> bool {
@@ -130,7 +142,7 @@ pub struct Tokens {
     key: [u8; 32],
 }
 
-/// In a sync token, the typing that the device shows follows these.
+/// In a sync token, any mark of presence follows these, and then the typing that the device shows.
 type Fields = [u64; 4];
 type Bytes = SmallVec<[u8; 128]>;
 /// Has room for a sliding sync with thirty subscriptions.
@@ -147,7 +159,7 @@ impl Tokens {
 
     pub(crate) fn write_sync(&self, out: &mut Vec<u8>, token: &SyncToken) {
         let fields = [token.era.0, token.position.0, token.to_device, token.device.0];
-        self.write(out, SYNC, fields, &token.typing);
+        self.write(out, SYNC, fields, token.presence.as_deref(), &token.typing);
     }
 
     /// Reads a sync token, or a sliding sync's `pos` as the one that it extends. Either may be Synapse's.
@@ -159,9 +171,9 @@ impl Tokens {
     }
 
     fn parse_plain(&self, text: &str) -> Result<SyncToken> {
-        let ([era, position, to_device, device], typing) = self.parse(SYNC, text)?;
+        let ([era, position, to_device, device], presence, typing) = self.parse(SYNC, text)?;
         let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
-        Ok(SyncToken { era, position, to_device, device, typing })
+        Ok(SyncToken { era, position, to_device, device, typing, presence: presence.map(Box::new) })
     }
 
     /// A sync token and further bytes, with a checksum of both.
@@ -192,7 +204,7 @@ impl Tokens {
     pub(crate) fn write_page(&self, out: &mut Vec<u8>, token: PageToken, frontier: &Frontier) {
         let Cursor { position, index } = token.0;
         let fields = [frontier.era_at(position).0, position.0, index.cast_unsigned(), 0];
-        self.write(out, PAGE, fields, &ShownTyping::default());
+        self.write(out, PAGE, fields, None, &ShownTyping::default());
     }
 
     /// Reads a pagination token, or a sync token as the point after all that it covers.
@@ -201,7 +213,7 @@ impl Tokens {
             let token = self.parse_sync(text)?;
             (token.era, Cursor::end_of(token.position))
         } else {
-            let ([era, position, index, _], _) = self.parse(PAGE, text)?;
+            let ([era, position, index, _], ..) = self.parse(PAGE, text)?;
             (Era(era), Cursor { position: Position(position), index: index.cast_signed() })
         };
         if !frontier.admits(era, cursor.position) {
@@ -212,8 +224,16 @@ impl Tokens {
         Ok(PageToken(cursor))
     }
 
-    fn write(&self, out: &mut Vec<u8>, kind: char, fields: Fields, typing: &ShownTyping) {
+    fn write(
+        &self,
+        out: &mut Vec<u8>,
+        kind: char,
+        fields: Fields,
+        presence: Option<&PresenceMark>,
+        typing: &ShownTyping,
+    ) {
         let mut bytes = Bytes::from_slice(fields.map(u64::to_be_bytes).as_flattened());
+        presence.into_iter().for_each(|mark| bytes.extend_from_slice(mark));
         match typing {
             ShownTyping::Listed(rooms) => {
                 rooms
@@ -231,18 +251,25 @@ impl Tokens {
         write_base64(out, &bytes);
     }
 
-    fn parse(&self, kind: char, text: &str) -> Result<(Fields, ShownTyping)> {
+    fn parse(&self, kind: char, text: &str) -> Result<(Fields, Option<PresenceMark>, ShownTyping)> {
         let malformed = || Error::invalid_param("The token is malformed, or not a Halyard token");
         let (version, encoded) = text
             .strip_prefix(kind)
             .and_then(|rest| rest.split_at_checked(1))
             .ok_or_else(malformed)?;
         let mut bytes = [0; size_of::<Fields>()
+            + size_of::<PresenceMark>()
             + size_of::<[Hint; ShownTyping::MOST_LISTED]>()
             + CHECKSUM_BYTES];
         let length = URL_SAFE_NO_PAD.decode_slice(encoded, &mut bytes).map_err(|_| malformed())?;
         let (signed, checksum) = bytes[..length].split_last_chunk().ok_or_else(malformed)?;
-        let typing = signed.get(size_of::<Fields>()..).and_then(typing_of).ok_or_else(malformed)?;
+        let rest = signed.get(size_of::<Fields>()..).ok_or_else(malformed)?;
+        let with_presence = || {
+            let (mark, typing) = rest.split_first_chunk()?;
+            Some((Some(*mark), typing_of(typing)?))
+        };
+        let without = typing_of(rest).map(|typing| (None, typing));
+        let (presence, typing) = without.or_else(with_presence).ok_or_else(malformed)?;
         if !version.starts_with(VERSION) {
             return Err(Error::invalid_param(format!(
                 "The token has format version {version}, and this server reads only {VERSION}"
@@ -251,7 +278,7 @@ impl Tokens {
         if *checksum != self.checksum(kind, [signed]) {
             return Err(Error::invalid_param("The token is another server's, or was altered"));
         }
-        Ok(([0, 1, 2, 3].map(|index| number(signed, index)), typing))
+        Ok(([0, 1, 2, 3].map(|index| number(signed, index)), presence, typing))
     }
 
     fn checksum<const N: usize>(&self, kind: char, signed: [&[u8]; N]) -> [u8; CHECKSUM_BYTES] {
@@ -305,6 +332,7 @@ mod tests {
             to_device: 3,
             device,
             typing: ShownTyping::default(),
+            presence: None,
         }
     }
 
@@ -336,7 +364,9 @@ mod tests {
             let typing = ShownTyping::new((0..rooms).map(Hint).collect(), Position(40));
             let token = SyncToken { typing, ..token() };
             let text = tokens.print_sync(&token);
-            assert_eq!((text.len(), tokens.parse_sync(&text)), (length, Ok(token)));
+            assert_eq!((text.len(), tokens.parse_sync(&text)), (length, Ok(token.clone())));
+            let token = SyncToken { presence: Some(Box::new([0; _])), ..token };
+            assert_eq!(tokens.parse_sync(&tokens.print_sync(&token)), Ok(token));
         }
     }
 

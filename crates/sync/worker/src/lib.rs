@@ -14,6 +14,7 @@ mod answer;
 mod backend;
 mod cache;
 mod follow;
+mod for_presence;
 mod for_pushes;
 mod for_writes;
 mod licence;

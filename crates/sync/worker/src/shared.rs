@@ -9,6 +9,7 @@ use halyard_answer::Tokens;
 use halyard_budget::Turns;
 use halyard_cluster::licences::scope::Scoping;
 use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Result, Shard};
+use halyard_presence::Presence;
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::{Mutex, RwLock};
@@ -50,6 +51,8 @@ pub struct Config {
     pub memo_bytes: u64,
     /// Tests turn it off, to compare the two ways of answering.
     pub has_short_way: bool,
+    /// `None` while it is off.
+    pub presence: Option<Arc<Presence>>,
 }
 
 impl Config {
@@ -62,6 +65,7 @@ impl Config {
             recent_bytes: 128 << 20,
             memo_bytes: 512 << 20,
             has_short_way: true,
+            presence: None,
         }
     }
 }

@@ -21,7 +21,8 @@ request!(Query LoadAccounts -> Vec<Option<Account>> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
     pub devices: Vec<DeviceStatus>,
-    /// The ignore list, the block on invites and the push rules, which shape every sync.
+    /// The ignore list, the block on invites and the push rules, which shape every sync, and the message
+    /// that goes with the user's presence.
     pub settings: Vec<AccountData>,
     /// No account data changed after this position.
     pub data_changed: Position,

@@ -249,7 +249,7 @@ impl Answer<'_> {
         let Update { rooms, account_data: data, to_device, device_lists: lists } = &self.update;
         if self.request.to_device.is_some() {
             out.field("to_device").object(|out| {
-                let token = SyncToken { typing: Default::default(), ..self.token };
+                let token = SyncToken { typing: Default::default(), presence: None, ..self.token };
                 out.field("next_batch").quoted(|out| self.tokens.write_sync(out, &token));
                 out.field(if self.is_stable() { "messages" } else { "events" }).array(|out| {
                     to_device.iter().for_each(|event| out.element().raw(event.as_str()));

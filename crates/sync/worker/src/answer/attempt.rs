@@ -112,7 +112,7 @@ impl Own<'_> {
         typing: ShownTyping,
     ) -> SyncToken {
         let (era, position) = (frontier.era(), frontier.position);
-        SyncToken { era, position, to_device, device: self.tag, typing }
+        SyncToken { era, position, to_device, device: self.tag, typing, presence: None }
     }
 }
 
@@ -171,9 +171,10 @@ impl<B: Backend> Poll<'_, B> {
         let changes = user.with_rooms(upto, |all| {
             let Changes { rooms, typing, keys, has_key_counts, .. } =
                 self.changes(&own, &data, all, &frontier);
-            (rooms.into_iter().cloned().collect(), typing, keys, has_key_counts, all.followed_upto)
+            let is_due = self.look_at_presence(user, &filter.filter, all) || has_key_counts;
+            (rooms.into_iter().cloned().collect(), typing, keys, is_due, all.followed_upto)
         });
-        let (rooms, typing, keys, has_key_counts, followed_upto) = changes.await?;
+        let (rooms, typing, keys, is_due, followed_upto) = changes.await?;
         let mut views = View::open_all(shared, user, &frontier, rooms).await;
         views.iter_mut().for_each(|view| view.may_defer = may_defer);
 
@@ -191,18 +192,21 @@ impl<B: Backend> Poll<'_, B> {
         };
         let update = Update::work_out(question, &views, news).await?;
         if update.is_empty()
-            && !has_key_counts
+            && !is_due
             && let Some(quiet) = self.keep_quiet(since, &frontier, followed_upto).await?
         {
             return Ok(quiet);
         }
         let shown = typing.after(update.sent_typing(), views.iter().flat_map(View::typing_notices));
+        let mut next_batch = own.next_token(&frontier, to_device, shown);
+        let presence = &self.tell_of_presence(user, question, &mut next_batch);
         let response = Response {
             question,
             dialect: self.params.dialect,
             tokens: shared.tokens(),
             frontier: &frontier,
-            next_batch: own.next_token(&frontier, to_device, shown),
+            next_batch,
+            presence,
             key_counts: &own.key_counts.value,
         };
         self.make_room_for(update.weight(&filter.filter, self.params.gzip)).await?;
@@ -384,6 +388,7 @@ mod tests {
             to_device: 0,
             device: DeviceTag::of(ruma::user_id!("@ann:a.test"), "PHONE".into()),
             typing: ShownTyping::default(),
+            presence: None,
         };
         for number in 2..3000 {
             log.advance(&reign(number));

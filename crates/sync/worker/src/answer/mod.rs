@@ -7,6 +7,7 @@ mod elsewhere;
 mod gather;
 pub mod poll;
 pub mod poller;
+mod presence;
 mod sliding;
 mod usual;
 pub mod view;

@@ -29,6 +29,7 @@ pub struct SyncParams {
     pub dialect: Dialect,
     /// The client accepts gzip.
     pub gzip: bool,
+    pub set_presence: Option<halyard_presence::State>,
 }
 
 impl SyncParams {

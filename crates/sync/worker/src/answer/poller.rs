@@ -14,6 +14,7 @@ use std::{
 
 use halyard_answer::{Body, SyncToken};
 use halyard_model::{AccessToken, Position, Result};
+use halyard_presence::Stay;
 use metrics::Gauge;
 
 use super::{attempt::Outcome, poll::Poll, sliding::Sliding, usual::Usual};
@@ -168,13 +169,14 @@ impl<B: Backend> Worker<B> {
             && !poller.must_answer
             && (poller.parked.is_some() || may_park())
         {
-            self.park(poller, poller.quiet_upto, wakes);
+            self.park(poller, access, params, poller.quiet_upto, wakes);
             return Look::Parked;
         }
         let poll = self.poll(poller, access, params);
         match access.check_expiry().ok().and_then(|()| poll.as_usual(user, poller.quiet_upto)) {
             Some(Usual { outcome: Outcome::Answer(body), caught_up }) => {
                 poll.note_sighting(user);
+                poll.note_presence(user);
                 poller.parked = None;
                 if let Some(token) = caught_up {
                     (poller.quiet_upto, poller.quiet_at) = (token.position, Some(wakes));
@@ -183,7 +185,7 @@ impl<B: Backend> Worker<B> {
                 Look::Answer(body)
             }
             Some(Usual { outcome: Outcome::Quiet { upto, .. }, .. }) => {
-                self.park(poller, upto, wakes);
+                self.park(poller, access, params, upto, wakes);
                 Look::Parked
             }
             None if self.awaits_fence(poller, waker) => Look::Parked,
@@ -227,6 +229,7 @@ impl<B: Backend> Worker<B> {
             let outcome = poll.attempt_within_limit(&user, poller.quiet_upto).await;
             if matches!(outcome, Ok(Outcome::Answer(_))) {
                 poll.note_sighting(&user);
+                poll.note_presence(&user);
             }
             poller.listener.get_or_insert_with(|| Listener::new(user));
             match outcome {
@@ -235,7 +238,7 @@ impl<B: Backend> Worker<B> {
                     halyard_budget::release();
                     poller.quiet_upto = upto;
                     if may_park {
-                        self.park(poller, upto, wakes);
+                        self.park(poller, access, params, upto, wakes);
                         return Ok(None);
                     }
                 }
@@ -245,9 +248,20 @@ impl<B: Backend> Worker<B> {
         }
     }
 
-    fn park(&self, poller: &mut Poller, quiet_upto: Position, wakes: u64) {
+    fn park(
+        &self,
+        poller: &mut Poller,
+        access: &AccessToken,
+        params: &SyncParams,
+        quiet_upto: Position,
+        wakes: u64,
+    ) {
         (poller.quiet_upto, poller.quiet_at) = (quiet_upto, Some(wakes));
-        poller.parked.get_or_insert_with(|| Parked::new(&self.0.counters.parked));
+        if poller.parked.is_none() {
+            let user = poller.listener.as_ref().map(|listener| &listener.user);
+            let stay = user.and_then(|user| self.poll(poller, access, params).stay_present(user));
+            poller.parked = Some(Parked::new(&self.0.counters.parked, stay));
+        }
         self.0.published.pass_later(poller.ticket);
     }
 
@@ -270,18 +284,21 @@ impl<B: Backend> Worker<B> {
     }
 }
 
-/// Counts a poll for as long as it is parked, even if its client hangs up.
-struct Parked(Gauge);
+/// Counts a poll, and keeps its device present, for as long as it is parked, even if its client hangs up.
+struct Parked {
+    gauge: Gauge,
+    _stay: Option<Stay>,
+}
 
 impl Parked {
-    fn new(gauge: &Gauge) -> Self {
+    fn new(gauge: &Gauge, stay: Option<Stay>) -> Self {
         gauge.increment(1);
-        Self(gauge.clone())
+        Self { gauge: gauge.clone(), _stay: stay }
     }
 }
 
 impl Drop for Parked {
     fn drop(&mut self) {
-        self.0.decrement(1);
+        self.gauge.decrement(1);
     }
 }

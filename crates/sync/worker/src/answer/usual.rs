@@ -47,6 +47,7 @@ struct Outset<'a, 'r> {
     own: &'a Own<'a>,
     messages: Vec<ToDeviceMessage>,
     changes: &'a Changes<'r>,
+    has_presence: bool,
     is_fenced: bool,
 }
 
@@ -85,14 +86,24 @@ impl<B: Backend> Poll<'_, B> {
             let messages = self.usual_messages(&mut own)?;
             let data = if self.wants_data() { &own.data.as_ref()?[..] } else { &[] };
             let changes = &self.changes(&own, data, all, frontier);
-            if changes.is_empty() && messages.is_empty() && !self.must_answer {
+            let has_presence = self.look_at_presence(user, &own.filter.as_ref()?.filter, all);
+            if changes.is_empty() && messages.is_empty() && !has_presence && !self.must_answer {
                 return self.park_as_usual(frontier);
             }
             (self.shared.config.has_short_way
                 && !changes.has_account_news
                 && !frontier.may_have_lost_after(since))
             .then_some(())?;
-            let outset = Outset { user, frontier, since, own: &own, messages, changes, is_fenced };
+            let outset = Outset {
+                user,
+                frontier,
+                since,
+                own: &own,
+                messages,
+                changes,
+                has_presence,
+                is_fenced,
+            };
             match self.sliding {
                 None => self.sync_as_usual(outset),
                 Some(sliding) => self.slide_as_usual(sliding, outset),
@@ -130,23 +141,27 @@ impl<B: Backend> Poll<'_, B> {
         if talk.is_empty()
             && outset.messages.is_empty()
             && !changes.has_key_counts
+            && !outset.has_presence
             && !self.must_answer
         {
             return self.park_as_usual(frontier);
         }
         self.may_answer(is_fenced).then_some(())?;
         let shown = typing.after(Talk::sent_typing(&talk), opened.iter().flat_map(Opened::notices));
+        let mut next_batch = own.next_token(frontier, own.cursor_after(&outset.messages), shown);
+        let presence = &self.tell_of_presence(user, question, &mut next_batch);
         let response = Response {
             question,
             dialect: self.params.dialect,
             tokens: self.shared.tokens(),
             frontier,
-            next_batch: own.next_token(frontier, own.cursor_after(&outset.messages), shown),
+            next_batch,
+            presence,
             key_counts: &own.key_counts.value,
         };
-        let has_messages = !outset.messages.is_empty();
+        let is_paged = !(outset.messages.is_empty() && presence.is_empty());
         let body = response.render(Update::of(outset.messages), &talk, self.params.gzip);
-        Some(Usual::answer(body, response.next_batch, has_messages))
+        Some(Usual::answer(body, response.next_batch, is_paged))
     }
 
     fn slide_as_usual(&self, sliding: &Sliding, outset: Outset) -> Option<Usual> {
@@ -216,9 +231,9 @@ impl<B: Backend> Poll<'_, B> {
 }
 
 impl Usual {
-    /// To-device messages come a page at a time, and the next poll acknowledges them.
-    fn answer(body: Body, token: SyncToken, has_messages: bool) -> Self {
-        let is_whole = !has_messages && matches!(token.typing, ShownTyping::Listed(_));
+    /// To-device messages and presence come a page at a time, and the next poll acknowledges the former.
+    fn answer(body: Body, token: SyncToken, is_paged: bool) -> Self {
+        let is_whole = !is_paged && matches!(token.typing, ShownTyping::Listed(_));
         Self { outcome: Outcome::Answer(body), caught_up: is_whole.then_some(token) }
     }
 }

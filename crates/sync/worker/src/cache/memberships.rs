@@ -111,6 +111,8 @@ pub struct Memberships {
     pub activity: Vec<Activity>,
     /// The user has forgotten no room after this.
     pub last_forget: Position,
+    /// Nor has one of their memberships changed after this, since they were loaded.
+    pub last_move: Position,
     /// Two of the rooms have the same hint.
     pub has_alike: bool,
     /// What the last review of a device's typing found.
@@ -213,6 +215,7 @@ impl Memberships {
             let standing = Arc::make_mut(standing);
             standing.memberships.push(At { position, value });
             standing.forgotten = None;
+            self.last_move = position;
             if value == Some(Membership::Invite) {
                 standing.inviters.push(At { position, value: own.event.sender.clone() });
             }

@@ -182,7 +182,7 @@ impl Room {
         self.joined().is_some_and(|joined| joined > MOST_MEMBERS_SERVED_BY_LEADER)
     }
 
-    fn joined(&self) -> Option<u32> {
+    pub fn joined(&self) -> Option<u32> {
         Some(self.state.lock().recent.totals(Position(u64::MAX))?.joined)
     }
 

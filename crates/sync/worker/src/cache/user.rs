@@ -8,7 +8,7 @@
 //! its room. Whatever asks which rooms have changed first rouses the user, who compares those.
 
 use std::sync::{
-    Arc, Weak,
+    Arc, OnceLock, Weak,
     atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
@@ -38,6 +38,8 @@ pub struct User {
     /// Names this unbroken stretch of following.
     pub serial: u64,
     pub polls: Polls,
+    /// From their first poll on, if presence is on.
+    pub presence: OnceLock<Arc<halyard_presence::Local>>,
     /// Rung whenever the account or the rooms have taken something in.
     bell: Notify,
     /// The number of the last sweep at or after which the user had a request.
@@ -128,6 +130,7 @@ impl User {
             id,
             bell: Notify::new(),
             polls: Polls::default(),
+            presence: OnceLock::new(),
             last_used: AtomicU64::new(0),
             follows_rooms: AtomicBool::new(false),
             state: Mutex::default(),
@@ -165,7 +168,7 @@ impl User {
 
     /// Calls `read` if the account and the rooms are exactly those of the `published` position. It
     /// must not ask which rooms have changed.
-    fn if_exact<T>(
+    pub fn if_exact<T>(
         &self,
         published: impl FnOnce() -> Position,
         read: impl FnOnce(Position, &mut Account, &Memberships) -> T,

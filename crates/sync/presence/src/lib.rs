@@ -1,0 +1,153 @@
+//! Who is online, as every worker knows it. No IO happens here, and nothing is stored.
+//!
+//! Each worker has the whole [table](table) in memory, so it answers any device without asking anyone.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `local` | What a user's devices at this worker last said |
+//! | `holding` | Turns that into changes of the table. One worker *holds* each user who is not offline |
+//! | `remote` | The same for what other servers say |
+//! | `tree`, `gossip` | Carry the changes to all workers. Of two changes of one user, the later wins everywhere |
+//! | `viewing` | What a device is told, and when that alone ends its poll |
+//!
+//! An entry lists its user's small rooms, and only their members are told of it. That keeps it private, and
+//! bounds how many are told.
+//!
+//! Locks are taken in the order: the list of locals, one local, the table.
+
+mod clock;
+mod entry;
+mod gossip;
+mod holding;
+mod local;
+mod remote;
+mod table;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod viewing;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use halyard_model::Format;
+use parking_lot::{Mutex, RwLock};
+use ruma::{OwnedServerName, OwnedUserId, RoomId, UserId};
+use rustc_hash::FxHashMap;
+
+use crate::{
+    clock::Clock,
+    entry::{RoomKey, WorkerId},
+    remote::Inbox,
+    table::Table,
+};
+pub use crate::{
+    entry::{MOST_MESSAGE_BYTES, State, Status},
+    gossip::{Ask, Edge, Progress, Reply},
+    holding::{Announcement, Circle, Workers},
+    local::{Local, Stay},
+    remote::Received,
+    tree::parents,
+    viewing::{Mark, Told, Viewer},
+};
+
+/// Tokens and workers' messages have presence from this format on.
+pub const SINCE: Format = Format(7);
+/// How often a worker is to call [`Presence::tick`], and to talk to its parent.
+pub const TICK: Duration = Duration::from_millis(250);
+/// A room with more members carries no presence. Its cost would grow with the square of their number.
+pub const MOST_MEMBERS: u32 = 300;
+
+/// Waits are counted in these, and not by the clock, so a worker that was paused sends nobody offline.
+type Ticks = u32;
+
+const fn ticks(seconds: u32) -> Ticks {
+    seconds * 1000 / TICK.as_millis() as u32
+}
+
+pub struct Presence {
+    server_name: OwnedServerName,
+    worker: WorkerId,
+    /// Tells this process from others, also from earlier ones of the same worker.
+    process: u32,
+    room_secret: [u8; 32],
+    clock: Clock,
+    ticks: AtomicU32,
+    table: RwLock<Table>,
+    /// These repeat parts of the table, for answers that need nothing else of it. The first is 0 while the
+    /// table is not to be used.
+    born: AtomicU64,
+    stamp: AtomicU64,
+    complete: AtomicU64,
+    forgotten_upto: AtomicU64,
+    locals: Mutex<FxHashMap<OwnedUserId, Arc<Local>>>,
+    /// Those whose devices or entry have changed since the last tick. Locked last.
+    stirred: Mutex<Vec<Arc<Local>>>,
+    /// See [`Self::next_to_square`].
+    unsquared: Mutex<Vec<Arc<Local>>>,
+    inbox: Mutex<Inbox>,
+}
+
+impl Presence {
+    pub fn new(server_name: OwnedServerName, worker: &str, cluster_secret: &[u8; 32]) -> Arc<Self> {
+        Arc::new(Self {
+            server_name,
+            worker: WorkerId::of(worker),
+            process: rand::random(),
+            room_secret: blake3::derive_key("halyard presence rooms 1", cluster_secret),
+            clock: Clock::new(),
+            ticks: AtomicU32::new(0),
+            table: RwLock::default(),
+            born: AtomicU64::new(0),
+            stamp: AtomicU64::new(0),
+            complete: AtomicU64::new(0),
+            forgotten_upto: AtomicU64::new(0),
+            locals: Mutex::default(),
+            stirred: Mutex::default(),
+            unsquared: Mutex::default(),
+            inbox: Mutex::default(),
+        })
+    }
+
+    /// Whether this worker has the cluster's table.
+    pub fn is_ready(&self) -> bool {
+        self.born.load(Relaxed) != 0
+    }
+
+    /// As [`Status::content`]. The caller has checked who asks.
+    pub fn content_of(&self, user: &UserId) -> serde_json::Value {
+        let status = self.table.read().get(user).map(|entry| entry.claim.status.clone());
+        status.unwrap_or_default().content(self.clock.now())
+    }
+
+    /// How many users the table has, and how many of them are not offline.
+    pub fn census(&self) -> [usize; 2] {
+        self.table.read().census()
+    }
+
+    fn key_of(&self, id: &str) -> RoomKey {
+        RoomKey::of(&self.room_secret, id)
+    }
+
+    fn key_of_room(&self, room: &RoomId) -> RoomKey {
+        self.key_of(room.as_str())
+    }
+
+    fn ticks(&self) -> Ticks {
+        self.ticks.load(Relaxed)
+    }
+
+    /// Every change of the table passes here, so that its viewers and its holder hear of it.
+    fn change<T>(&self, change: impl FnOnce(&mut Table) -> T) -> T {
+        let mut table = self.table.write();
+        table.begin(self.clock.now(), self.ticks());
+        let outcome = change(&mut table);
+        self.publish(&table);
+        outcome
+    }
+}

@@ -1,0 +1,139 @@
+//! A user of whom this worker has something to say, or to whom it shows presence.
+
+use std::sync::{Arc, atomic::AtomicU64};
+
+use halyard_model::Hint;
+use parking_lot::Mutex;
+use ruma::{OwnedUserId, UserId};
+use smallvec::SmallVec;
+
+use crate::{Presence, State, Ticks, clock::Micros, ticks, viewing::View};
+
+/// A device counts for this long after its last poll, which covers the pause before its next.
+pub const DEVICE_LINGERS: Ticks = ticks(10);
+/// Stands for whoever has set the state by hand.
+const BY_HAND: u64 = 0;
+
+pub struct Local {
+    pub user: OwnedUserId,
+    /// Nothing that the user's devices may see has a later stamp.
+    pub(crate) newest: AtomicU64,
+    pub(crate) inner: Mutex<Inner>,
+}
+
+#[derive(Default)]
+pub struct Inner {
+    pub devices: SmallVec<[Device; 1]>,
+    /// What the devices said together at the last change.
+    pub state: Option<State>,
+    /// That was set by hand, and so counts even while another worker holds the user.
+    pub insists: bool,
+    /// How many more times the user's rooms and message are to be read. A later time mends what a race has spoilt.
+    pub reviews: u8,
+    /// The user is with the caller of [`Presence::tick`].
+    pub is_under_review: bool,
+    pub vacant_since: Option<Ticks>,
+    /// The small ones of a user of ours, and whether any may have other servers.
+    pub rooms: Box<[Hint]>,
+    pub is_federated: bool,
+    /// The hints of the servers that have been told the user's status, in order.
+    pub told: Box<[Hint]>,
+    /// The period in which they last were.
+    pub told_in: Option<u64>,
+    pub view: Option<View>,
+}
+
+pub struct Device {
+    session: u64,
+    /// What it last said, and when that last held.
+    said: Option<(State, Ticks)>,
+    /// How many of its polls are parked, and say so.
+    parked: u32,
+    /// The stamp up to which it has been told, and when it last asked.
+    pub viewed: Option<(Micros, Ticks)>,
+    /// What it lacks up to this stamp has waited long enough.
+    pub due: Micros,
+}
+
+impl Inner {
+    pub fn device(&mut self, session: u64) -> &mut Device {
+        let known = self.devices.iter().position(|it| it.session == session);
+        let place = known.unwrap_or_else(|| {
+            self.devices.push(Device { session, said: None, parked: 0, viewed: None, due: 0 });
+            self.devices.len() - 1
+        });
+        &mut self.devices[place]
+    }
+
+    /// Forgets what no longer counts, and returns the state of those that are left.
+    pub fn review_devices(&mut self, now: Ticks) -> Option<State> {
+        self.devices.retain(|device| {
+            device
+                .said
+                .take_if(|(_, at)| device.parked == 0 && now - now.min(*at) > DEVICE_LINGERS);
+            device.viewed.take_if(|(_, at)| now - now.min(*at) > View::KEPT);
+            device.said.is_some() || device.viewed.is_some()
+        });
+        self.state = self.devices.iter().filter_map(|it| Some(it.said?.0)).max();
+        self.state
+    }
+}
+
+/// A device is there for as long as this is held.
+pub struct Stay(Box<(Arc<Presence>, Arc<Local>, u64)>);
+
+impl Drop for Stay {
+    fn drop(&mut self) {
+        let (presence, local, session) = &*self.0;
+        let mut inner = local.inner.lock();
+        let device = inner.device(*session);
+        device.parked -= 1;
+        device.said.iter_mut().for_each(|(_, at)| *at = presence.ticks());
+    }
+}
+
+impl Presence {
+    pub fn local(&self, user: &UserId) -> Arc<Local> {
+        let mut locals = self.locals.lock();
+        locals.get(user).cloned().unwrap_or_else(|| {
+            let (newest, inner) = Default::default();
+            let local = Arc::new(Local { user: user.into(), newest, inner });
+            locals.insert(user.into(), local.clone());
+            local
+        })
+    }
+
+    /// For a poll that is answered without having parked. One that says `Offline` says nothing.
+    pub fn note_poll(&self, local: &Arc<Local>, session: u64, state: State) {
+        if state > State::Offline {
+            self.note(local, session, state, 0);
+        }
+    }
+
+    /// The same for one that parks.
+    pub fn stay(self: &Arc<Self>, local: &Arc<Local>, session: u64, state: State) -> Option<Stay> {
+        (state > State::Offline).then(|| {
+            self.note(local, session, state, 1);
+            Stay(Box::new((self.clone(), local.clone(), session)))
+        })
+    }
+
+    fn note(&self, local: &Arc<Local>, session: u64, state: State, parks: u32) {
+        let (mut inner, now) = (local.inner.lock(), self.ticks());
+        let device = inner.device(session);
+        device.parked += parks;
+        if device.said.replace((state, now)).is_none_or(|(said, _)| said != state) {
+            inner.devices.retain(|it| it.session != BY_HAND);
+            self.stirred.lock().push(local.clone());
+        }
+    }
+
+    /// It holds until one of the user's devices polls again, or for as long as a device that has gone.
+    pub fn set_by_hand(&self, local: &Arc<Local>, state: State) {
+        let (mut inner, now) = (local.inner.lock(), self.ticks());
+        inner.devices.iter_mut().flat_map(|it| &mut it.said).for_each(|(said, _)| *said = state);
+        inner.device(BY_HAND).said = Some((state, now));
+        (inner.insists, inner.reviews) = (true, 3);
+        self.stirred.lock().push(local.clone());
+    }
+}

@@ -1,0 +1,63 @@
+# Presence
+
+## The problem
+
+Presence was the largest thing that Synapse's users have and ours lacked. It is also what Synapse's large operators turn off first, because
+each change is written, and wakes everyone who shares a room. The goals were these. A change shows within 5 s, its fan-out is bounded, it adds
+at most a tenth to lived-in Tern's CPU, and a takeover sends nobody offline. On 400 workers, none may call all the others.
+
+A user's devices may be on any worker, and so may those who watch them. So each change must get from one worker to an unknown set of others.
+
+## Options
+
+Only the chosen one was built and timed. The others were judged on paper.
+
+| Option | For | Against |
+|---|---|---|
+| Records in the log's feed, as typing has | It exists, reaches every worker, and is ordered | After a restart 600,000 devices come online at once, and those records would stand ahead of messages. A new worker still needs the present state from somewhere |
+| A keeper for each shard, which viewers ask | No worker holds everyone | A user's contacts are on all shards, so every worker calls every other. A keeper's death loses its users |
+| A tree whose root numbers the changes | One cursor for all workers | Each new root begins a reign, and tokens must be translated between reigns |
+| Each worker reads the members of its users' rooms | Entries need not list rooms | A takeover then reads every room's members, and the cache keeps no members for small rooms |
+| **A whole table on each worker, merged along a tree** | No read on a poll's path, no leader, and any worker can die | Memory on each worker grows with the server's users |
+
+## The design
+
+`crates/sync/presence` is the logic, with no IO. `crates/api/presence` drives it.
+
+- **The table** has an entry for each user: a status, who holds it, and keys of the user's small rooms. Of two versions the later wins, on a
+  clock that all messages carry. So merging is idempotent and needs no order.
+- **The tree** follows from the map. Each worker calls one parent every 250 ms, and both say what is new since the last call. A parent has 20
+  children, so 421 workers need three levels, and a change crosses at most four edges. A worker whose parent fails calls a spare, and the two
+  resume from a time up to which both are known to be complete.
+- **Going offline takes two steps.** The holder leaves the user vacant, which nobody is shown, and any worker with a device of theirs takes
+  them. After 20 s of vacancy they are offline. If a holder dies, the owner of the user's shard takes the first step. Waits are counted in
+  ticks while the feed is alive, so a paused or cut-off worker sends nobody offline.
+- **Fan-out** is bounded by rooms: only those of up to 300 members carry presence, and 1,000 for a user. A change rides on whatever answer
+  comes next, and ends a poll by itself only after 2.5 s. So a device gets at most one answer for presence in that time, however many change.
+- **A token** gains an 18-byte mark while presence is on. A token without one is told everything once. Another worker reads the mark with some
+  slack, so it may repeat an event and never skips one.
+
+It is off by default, unlike in Synapse. An upgrade should not begin to tell other servers when each person is at their screen. While it is
+off, no task runs, and a poll pays one test of an `Option`.
+
+## What went wrong
+
+The first paging had one cursor, the stamp of the last entry sent. An entry whose rooms had changed before that stamp and whose status had
+changed after it was then sent without its rooms. A page now has two cursors: how far the peer is known to be level, and where the page ends.
+
+## What it meets
+
+| It meets | What it does |
+|---|---|
+| Forks | A user's rooms are read again whenever a record of the log names them, which a reverted membership does too |
+| Readers | Rooms come from the worker's own memberships, and ignored users from its settings. Only joined rooms count |
+| Removal | Deactivation ends the devices and leaves the rooms, so the user is offline to all. The message is account data and goes with that. A remote user who leaves can stay listed for that room until their entry is next looked at |
+| Credentials | A logout ends the poll, and the device lingers like any that has stopped |
+| Retries | Setting is idempotent, and a repeated page changes nothing |
+| Failures | The table is soft state. After all workers have lost it, a device with an older token is told that the members of its small rooms are offline unless they have returned. A restore does the same, and takes the message back with the account. Without a majority, a user whose rooms are cached still changes |
+| Rehearsals | EDUs go through the sender, which asks the outlet |
+| Size | The manual's table of limits. Nothing grows with age |
+| Upgrades | Nothing runs before the finalize, so no older worker sees a mark or is called |
+| Moves | Synapse's presence and status messages are not imported |
+
+`crates/sync/presence/src/tests.rs` plays clusters of up to 400 workers on a paused clock, with deaths, restarts and cuts.
