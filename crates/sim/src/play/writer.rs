@@ -143,7 +143,9 @@ async fn perform(world: &World, device: &Device, write: Write, stamp: Stamp) -> 
             let (kind, mut content) = content_of(world, &write, stamp);
             let root = threads::reply(world, &write, &mut content);
             let send = device.send(room.id(), kind, content);
-            threads::sent(world, &write, root, record_message(world, room, stamp, send).await?);
+            let sent = record_message(world, room, stamp, send).await;
+            let sent = sent.inspect_err(|_| threads::given_up(world, &write, root.clone(), stamp));
+            threads::sent(world, &write, root, sent?);
             Ok(())
         }
         Action::ToDevice => to_device(world, device, write, stamp).await,
