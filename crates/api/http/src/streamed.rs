@@ -13,10 +13,10 @@ use futures::{
     stream::{BoxStream, try_unfold},
 };
 use halyard_budget as budget;
-use halyard_model::{Era, Error, Result};
+use halyard_model::{Error, Result};
 use halyard_protocol::{
     Owned, Query,
-    deferred::{Placeholder, ReadContents, ReadStatePage, StateCursor, StateRange},
+    deferred::{AsOf, Placeholder, ReadContents, ReadStatePage, StateCursor, StateRange},
     history::State,
 };
 use http::header::CONTENT_TYPE;
@@ -87,16 +87,16 @@ pub async fn unless_large<T>(read: impl Future<Output = Result<T>>) -> Result<Op
     }
 }
 
-/// It fails once the range's position, which is of `era`, has been lost.
+/// It fails once the history that the answer was worked out from has been lost.
 pub fn state_pages(
     ctx: Ctx,
-    era: Era,
+    as_of: AsOf,
     range: StateRange,
 ) -> impl Stream<Item = Result<State>> + Send {
     try_unfold((ctx, range, Some(StateCursor::START)), move |(ctx, range, from)| async move {
         let Some(from) = from else { return Ok(None) };
         let (page, next) = ctx.read_page(ReadStatePage { range: range.clone(), from }).await?;
-        if !ctx.feed.current().vouches_for(era, range.at) {
+        if !as_of.is_kept_by(&ctx.feed.current()) {
             return Err(Error::unavailable("history was lost during this request"));
         }
         Ok(Some((page, (ctx, range, next))))

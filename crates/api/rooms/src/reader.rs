@@ -18,7 +18,7 @@ use halyard_model::{
 use halyard_protocol::{
     Owned, Query,
     accounts::LoadAccounts,
-    deferred::{Deferring, StateRange},
+    deferred::{AsOf, Deferring, StateRange},
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
     moving::{Bearing, FindMoved},
 };
@@ -118,7 +118,7 @@ impl Reader {
         let room = self.room.clone();
         let range =
             StateRange { room, at, non_members, members, deleted: true, changed_after: None };
-        let pages = state_pages(self.ctx.clone(), self.frontier.era(), range);
+        let pages = state_pages(self.ctx.clone(), AsOf::from(&*self.frontier), range);
         let shared = Arc::new((self, render));
         Ok(pages.and_then(move |page| {
             let shared = shared.clone();

@@ -38,7 +38,7 @@ fn fill_gap(
     reader: Arc<PageReader>,
     unread: UnreadState,
 ) -> impl Stream<Item = Result<Bytes>> {
-    let pages = state_pages(ctx, reader.era, unread.range.clone()).boxed();
+    let pages = state_pages(ctx, reader.as_of, unread.range.clone()).boxed();
     stream::try_unfold((pages, reader, unread), |(mut pages, reader, mut unread)| async move {
         let Some(page) = pages.try_next().await? else { return Ok(None) };
         Ok(Some((reader.render(&mut unread, page).await, (pages, reader, unread))))

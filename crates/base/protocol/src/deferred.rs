@@ -7,7 +7,7 @@
 //! A room may have any number of keys. So the answer is worked out from the few that bear on it,
 //! and the others are [read in pages](ReadStatePage) too.
 
-use halyard_model::{CommitNo, Json, Position, StateKey};
+use halyard_model::{CommitNo, Era, Frontier, Json, Position, StateKey};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -116,6 +116,28 @@ impl StateRange {
 impl AsRef<str> for StateRange {
     fn as_ref(&self) -> &str {
         self.room.as_str()
+    }
+}
+
+/// The position at which an answer was worked out, with that position's era. A [range](StateRange) of the
+/// answer may lie in an earlier era, so the two never travel apart.
+#[derive(Clone, Copy, Debug)]
+pub struct AsOf(Era, Position);
+
+impl AsOf {
+    pub fn new(era: Era, position: Position) -> Self {
+        Self(era, position)
+    }
+
+    /// Whether the log still has that position, and so every earlier one.
+    pub fn is_kept_by(self, log: &Frontier) -> bool {
+        log.vouches_for(self.0, self.1)
+    }
+}
+
+impl From<&Frontier> for AsOf {
+    fn from(log: &Frontier) -> Self {
+        Self(log.era(), log.position)
     }
 }
 

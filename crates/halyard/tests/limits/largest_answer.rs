@@ -129,3 +129,48 @@ async fn a_space_with_too_many_keys_has_a_context_and_filters_a_list() -> Result
     assert_eq!(ann.request(Method::GET, &path, None).await?.status, 413);
     Ok(())
 }
+
+/// Each start of the log begins a new era, which is not that of an earlier state.
+#[tokio::test]
+async fn a_state_from_before_a_restart_comes_in_pages() -> Result<()> {
+    const KEYS: usize = 30;
+    let (mut server, _remotes) = serve_under(&SMALLER).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let content = json!({"a": "x".repeat(60_000)});
+    let key = |nth: usize| json!({"type": "a", "state_key": nth.to_string(), "content": content});
+    let state = Vec::from_iter((0..KEYS).map(key));
+    let room = ann.create_room(json!({"initial_state": state})).await?;
+    let said = ann.say(&room, "Before").await?;
+    let of_room = |rest: &str| format!("/rooms/{}/{rest}", escape(&room));
+    ann.post(&of_room("leave"), json!({})).await?;
+    server.restart().await?;
+
+    let context = ann.get(&of_room(&format!("context/{}?limit=0", escape(&said)))).await?;
+    assert_eq!(count(&context["state"], "a")?, KEYS);
+    assert_eq!(count(&ann.get(&of_room("state")).await?, "a")?, KEYS);
+    let filter = escape(r#"{"room":{"include_leave":true,"timeline":{"limit":1}}}"#);
+    let synced = ann.get(&format!("/sync?filter={filter}")).await?;
+    assert_eq!(count(&synced["rooms"]["leave"][&room]["state"]["events"], "a")?, KEYS);
+    Ok(())
+}
+
+#[tokio::test]
+async fn members_at_a_token_from_before_a_restart_come_in_pages() -> Result<()> {
+    const GUESTS: usize = 30;
+    let (mut server, remotes) = serve_under(&SMALLER).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let room = ann.create_room(json!({"preset": "public_chat"})).await?;
+    let far = remotes.get("far.test")?;
+    far.join(&room, "@host:far.test").await?;
+    for nth in 0..GUESTS {
+        let mut join = Draft::join(&format!("@guest{nth}:far.test"));
+        join.content["a"] = "x".repeat(60_000).into();
+        far.send(&room, join).await?;
+    }
+    let synced = ann.get("/sync").await?;
+    let at = escape(synced["next_batch"].as_str().context("no token")?);
+    server.restart().await?;
+    let members = ann.get(&format!("/rooms/{}/members?at={at}", escape(&room))).await?;
+    assert_eq!(count(&members["chunk"], MEMBER)?, GUESTS + 2);
+    Ok(())
+}

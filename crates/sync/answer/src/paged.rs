@@ -7,7 +7,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use halyard_model::{Era, Position, Result, StateKey, agreed_ms};
-use halyard_protocol::{deferred::StateRange, history::State};
+use halyard_protocol::{
+    deferred::{AsOf, StateRange},
+    history::State,
+};
 use ruma::{OwnedDeviceId, OwnedUserId};
 
 use crate::{
@@ -51,17 +54,17 @@ pub struct Gaps {
 
 #[derive(Debug)]
 pub struct PageReader {
-    /// That of the answer's positions.
-    pub era: Era,
+    pub as_of: AsOf,
     user: OwnedUserId,
     device: OwnedDeviceId,
     filter: Filter,
 }
 
 impl PageReader {
+    /// `era` is that of the position up to which the question asks.
     pub(crate) fn new(question: &Question, era: Era) -> Self {
         let (user, device) = (question.user.to_owned(), question.device.to_owned());
-        Self { era, user, device, filter: question.filter.clone() }
+        Self { as_of: AsOf::new(era, question.upto), user, device, filter: question.filter.clone() }
     }
 
     /// The next page of `unread`, as it continues the response.
