@@ -196,13 +196,8 @@ impl Reader {
     }
 
     async fn membership_by_state(&self, at: Position) -> Result<Option<Membership>> {
-        Ok(self.own_event(at).await?.and_then(|own| own.membership))
-    }
-
-    /// The user's member event at `at`.
-    pub async fn own_event(&self, at: Position) -> Result<Option<Arc<Event>>> {
         let own = Select::Keys(vec![StateKey::member(&self.user)]);
-        Ok(self.read_state(at, &own).await?.events.pop())
+        Ok(self.read_state(at, &own).await?.events.pop().and_then(|own| own.membership))
     }
 
     pub fn render<T>(&self, event: &Event) -> Raw<T> {

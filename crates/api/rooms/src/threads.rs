@@ -4,8 +4,9 @@ use std::collections::HashMap;
 
 use halyard_answer::{MOST_TIMELINE_BYTES, PageToken, render_bundled};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, check_choice};
-use halyard_model::{Added, Cursor, Error, Ignored, Membership, Position, Result};
+use halyard_model::{Added, Cursor, Error, Ignored, Membership, Result};
 use halyard_protocol::{
+    forks::ReadMemberships,
     history::Entry,
     relations::{Bundle, ReadBundles, ReadThreads},
 };
@@ -65,8 +66,8 @@ pub struct Bundles<'a> {
     reader: &'a Reader,
     ignored: Ignored,
     by_event: HashMap<OwnedEventId, Bundle>,
-    /// For each gap before which the user was invited or had knocked: the date of that.
-    asked_ts: HashMap<Position, u64>,
+    /// What the reader was at the events that came too late for sync.
+    memberships: HashMap<OwnedEventId, Membership>,
 }
 
 impl<'a> Bundles<'a> {
@@ -88,37 +89,47 @@ impl<'a> Bundles<'a> {
 
     /// It may lack the bundles of entries that no page has room for.
     pub async fn read(reader: &'a Reader, entries: &[Entry]) -> Result<Self> {
-        let (ignored, by_event, asked_ts) = Default::default();
-        let mut bundles = Self { reader, ignored, by_event, asked_ts };
-        for entry in entries.iter().filter(|entry| entry.cursor.index < 0) {
-            let gap = entry.cursor.position;
-            if matches!(
-                reader.viewer().membership_at(gap.previous()),
-                Some(Membership::Invite | Membership::Knock)
-            ) && !bundles.asked_ts.contains_key(&gap)
-                && let Some(own) = reader.own_event(gap.previous()).await?
-            {
-                bundles.asked_ts.insert(gap, own.origin_server_ts);
-            }
-        }
+        let (ignored, by_event, memberships) = Default::default();
+        let mut bundles = Self { reader, ignored, by_event, memberships };
+        bundles.read_relations(entries).await?;
+        bundles.read_memberships(entries).await?;
+        Ok(bundles)
+    }
+
+    async fn read_relations(&mut self, entries: &[Entry]) -> Result<()> {
+        let reader = self.reader;
         let events = entries.iter().map(|entry| &entry.event.event);
         let events: Vec<_> =
             events.filter(|event| event.state_key.is_none()).map(|it| it.id.clone()).collect();
         if events.is_empty() {
-            return Ok(bundles);
+            return Ok(());
         }
         let at = match reader.reach().await {
             // Someone who is only invited may see an event, and nothing around it.
-            Err(error) if error.is_refusal() => return Ok(bundles),
+            Err(error) if error.is_refusal() => return Ok(()),
             reach => reach?,
         };
-        bundles.ignored = reader.ignored_users().await?.iter().cloned().collect();
-        let (room, ignored) = (reader.room.clone(), bundles.ignored.clone());
+        self.ignored = reader.ignored_users().await?.iter().cloned().collect();
+        let (room, ignored) = (reader.room.clone(), self.ignored.clone());
         let most_bytes = Added::new(MOST_TIMELINE_BYTES);
         let query =
             ReadBundles { room, events, at, reader: reader.viewer().into(), ignored, most_bytes };
-        bundles.by_event.extend(reader.read(query).await?);
-        Ok(bundles)
+        self.by_event.extend(reader.read(query).await?);
+        Ok(())
+    }
+
+    /// Fetched history can hold changes of the reader's membership that this server never saw, and can lie on either
+    /// side of those that it did.
+    async fn read_memberships(&mut self, entries: &[Entry]) -> Result<()> {
+        let Reader { ctx, room, user, .. } = self.reader;
+        let shown = entries.iter().chain(self.by_event.values().flat_map(Bundle::shown));
+        let late = shown.filter(|entry| entry.event.backfill);
+        let events = Vec::from_iter(late.map(|entry| entry.event.event.id.clone()));
+        if !events.is_empty() && ctx.cluster.format() >= ReadMemberships::SINCE {
+            let query = ReadMemberships { room: room.clone(), user: user.clone(), events };
+            self.memberships.extend(self.reader.read(query).await?);
+        }
+        Ok(())
     }
 
     pub fn render<T>(&self, entry: &Entry) -> Raw<T> {
@@ -134,18 +145,9 @@ impl<'a> Bundles<'a> {
 
     fn render_alone<T>(&self, entry: &Entry) -> Raw<T> {
         let viewer = self.reader.viewer();
-        let membership = viewer.membership_after(entry).or_else(|| self.membership_by_date(entry));
+        let by_graph = || self.memberships.get(&entry.event.event.id).copied();
+        let membership = viewer.membership_after(entry).or_else(by_graph);
         self.reader.render_as(&viewer.copy_of(entry), membership)
-    }
-
-    /// An invite from another server is listed before the history that the user's join then brings.
-    /// Only its date tells which of that history came first.
-    fn membership_by_date(&self, entry: &Entry) -> Option<Membership> {
-        let Cursor { position: gap, index } = entry.cursor;
-        let asked_ts = self.asked_ts.get(&gap).filter(|_| index < 0)?;
-        let mut earlier = self.reader.viewer().upto(gap.previous()).memberships.iter().rev();
-        let change = earlier.nth(usize::from(entry.event.event.origin_server_ts < *asked_ts));
-        Some(change.and_then(|change| change.value).unwrap_or(Membership::Leave))
     }
 
     fn value(&self, entry: &Entry) -> Value {

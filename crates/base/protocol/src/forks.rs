@@ -1,10 +1,10 @@
 //! The shape of a room's graph, for an operator, and what ends its forks.
 
-use halyard_model::{Membership, Position, SignedEvent};
+use halyard_model::{Format, Membership, Position, SignedEvent};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use crate::{history::LONG_PAGE, request};
 
 /// Sends an empty event on the tips, if another server may have soft-failed a change of ours.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +30,24 @@ pub struct ReadJoinedBefore {
     pub joins: Vec<OwnedEventId>,
 }
 request!(Query ReadJoinedBefore by room -> Vec<OwnedUserId>);
+
+/// A user's membership just after each of these events, by the event's own state. It leaves out those
+/// whose state is not known. It is served from [`Self::SINCE`] on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadMemberships {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub events: Vec<OwnedEventId>,
+}
+request!(Query ReadMemberships by room -> Vec<(OwnedEventId, Membership)> {
+    fn is_long(&self) -> bool {
+        self.events.len() >= LONG_PAGE as usize
+    }
+});
+
+impl ReadMemberships {
+    pub const SINCE: Format = Format(7);
+}
 
 /// A few dozen events in a row, without their content. The reply is `None` if the room is unknown.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{At, Owned, Query, request};
 
 /// Well above the timelines that clients ask sync for.
-const LONG_PAGE: u32 = 250;
+pub(crate) const LONG_PAGE: u32 = 250;
 /// A worker asks about so many at once only if it has a backlog.
 pub const MANY_USERS: usize = 32;
 

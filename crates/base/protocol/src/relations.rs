@@ -49,10 +49,15 @@ pub struct Bundle {
 }
 
 impl Bundle {
+    /// The events that are shown whole, and not only by their ids.
+    pub fn shown(&self) -> impl Iterator<Item = &Entry> {
+        let thread = self.thread.iter().flat_map(|it| it.latest_edit.iter().chain([&it.latest]));
+        thread.chain(&self.edit)
+    }
+
     /// Roughly its length as JSON.
     pub fn bytes(&self) -> usize {
-        let thread = self.thread.iter().flat_map(|it| it.latest_edit.iter().chain([&it.latest]));
-        let whole = thread.chain(&self.edit).map(|it| it.event.event.bytes());
+        let whole = self.shown().map(|it| it.event.event.bytes());
         whole.chain(self.references.iter().map(|it| 16 + it.event.event.id.as_str().len())).sum()
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Cursor, Event, MEMBER, Membership, Position, TimelineEvent, Visibility};
+use halyard_model::{Event, MEMBER, Membership, Position, TimelineEvent, Visibility};
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
@@ -35,8 +35,8 @@ impl Viewer<'_> {
     /// The user's membership just after an event, for its `unsigned.membership`. `None` unless it is known.
     #[inline]
     pub fn membership_after(self, entry: &Entry) -> Option<Membership> {
-        let (TimelineEvent { event, audience, .. }, Cursor { position, index }) =
-            (&entry.event, entry.cursor);
+        let (TimelineEvent { event, audience, backfill }, position) =
+            (&entry.event, entry.cursor.position);
         if event.membership.is_some() && event.state_key.as_deref() == Some(self.user.as_str()) {
             return event.membership;
         }
@@ -48,11 +48,8 @@ impl Viewer<'_> {
         let membership = match last {
             _ if self.may_have_forgotten(position) => return None,
             _ if is_recorded => at_event,
-            // History that an outsider's server lacked may lie on either side of their invite.
-            _ if index < 0 => match self.membership_at(position.previous()) {
-                Some(Membership::Invite | Membership::Knock) => return None,
-                before_gap => before_gap,
-            },
+            // Its place in the timeline says little of its state. Only the graph knows.
+            _ if *backfill => return None,
             // The list does not say where in its commit a change lies.
             Some(change) if change.position == position => return None,
             _ => after_commit,

@@ -112,6 +112,15 @@ impl Graph<'_> {
         }
     }
 
+    /// What a user was just after an event. `None` if its state is unknown, or only [lent](crate::loans).
+    pub fn membership_after(&self, event: &EventId, user: &UserId) -> Option<Membership> {
+        let (event, doubt) = (self.find(event)?, self.doubt(event));
+        let state = event.states.filter(|_| !doubt.is_some_and(Doubt::is_on_loan))?.after;
+        let slot = self.slot(&StateKey::member(user));
+        let held = slot.and_then(|slot| self.membership_for(&event, doubt, state, slot));
+        Some(held.unwrap_or(Membership::Leave))
+    }
+
     /// What other servers could settle of an event that `user` cannot read.
     pub fn questions_about(&self, unreadable: &Unreadable, user: &UserId) -> Option<Vec<Question>> {
         let event = self.find(&unreadable.event).filter(|it| !self.is_local(it.sender()))?;

@@ -87,6 +87,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .quick_query(query(&server, queries::read_allowed_rooms))
         .query(query(&server, queries::read_local_member))
         .query(query(&server, queries::read_joined_before))
+        .query(query(&server, queries::read_memberships))
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
         .slow_command(command(&server, gaps::background::adopt_sides))

@@ -2,10 +2,10 @@
 //! before a write. Clients read history instead.
 
 use halyard_graph::{Graph, Server};
-use halyard_model::Result;
+use halyard_model::{Membership, Result};
 use halyard_partition::View;
 use halyard_protocol::errands::ReadLocalMember;
-use halyard_protocol::forks::{Outline, ReadJoinedBefore, ReadOutline};
+use halyard_protocol::forks::{Outline, ReadJoinedBefore, ReadMemberships, ReadOutline};
 use halyard_protocol::rooms::{
     AdmitServer, FindEvent, FindUnknown, GraphEvents, ReadAllowedRooms, ReadGraph, ReadRoomVersion,
 };
@@ -43,6 +43,19 @@ pub fn read_joined_before(
     ReadJoinedBefore { room, joins }: ReadJoinedBefore,
 ) -> Result<Vec<OwnedUserId>> {
     Ok(read(server, view, &room, |graph| Ok(graph.joined_before(&joins)))?.unwrap_or_default())
+}
+
+pub fn read_memberships(
+    server: &Server,
+    view: &View,
+    ReadMemberships { room, user, events }: ReadMemberships,
+) -> Result<Vec<(OwnedEventId, Membership)>> {
+    let known = read(server, view, &room, |graph| {
+        let with_membership =
+            |id: OwnedEventId| graph.membership_after(&id, &user).map(|it| (id, it));
+        Ok(events.into_iter().filter_map(with_membership).collect())
+    });
+    Ok(known?.unwrap_or_default())
 }
 
 pub fn read_allowed_rooms(

@@ -60,6 +60,27 @@ async fn fetched_history_says_what_the_reader_was_at_each_event() -> Result<()> 
     Ok(())
 }
 
+/// None of our users is in the room meanwhile, so we hear of none of these changes until the join.
+#[tokio::test]
+async fn fetched_history_follows_changes_of_the_readers_membership_that_we_never_saw() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, mut said) = (s.far.create_room(FAY, "12", "public")?, Vec::new());
+    for membership in ["ban", "leave", "invite", "leave"] {
+        let content = serde_json::json!({"membership": membership});
+        s.far.build(&room, Draft::state(FAY, "m.room.member", &s.alice.user_id, content)).await?;
+        said.push((s.far.build(&room, Draft::message(FAY, membership)).await?, membership));
+    }
+    s.alice.join_via(&room, s.far.name()).await?;
+    let page = s.alice.get(&format!("/rooms/{}/messages?dir=b&limit=50", escape(&room))).await?;
+    for (id, membership) in said {
+        let mut listed = page["chunk"].as_array().into_iter().flatten();
+        let event = listed.find(|event| event["event_id"] == id).unwrap_or(&Value::Null);
+        assert_eq!(event["unsigned"]["membership"], membership, "{event}");
+    }
+    Ok(())
+}
+
 /// More is missing than one request fetches.
 #[tokio::test]
 async fn paging_forwards_begins_at_the_rooms_start() -> Result<()> {
