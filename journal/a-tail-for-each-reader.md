@@ -43,11 +43,12 @@ records a different membership only where that changes who may see the event.
 | Record every difference in the audience | Exact, but one page of history would need an entry for each local member and event, against an allowance that refuses the commit. Stored events would still lack it |
 | **By place, and absent where the place cannot tell** | Chosen. It needs no row and no read |
 
-One case is too common to leave absent: an invite from another server is listed before all the history that the join then brings. There `/messages` and its
-kin read the invite, once for a page, and compare dates.
+We first told fetched history by its place too, and by an invite's date. That was wrong, since such history can hold changes of membership that this server
+never saw, and can lie on either side of those that it did. Sync shows none of it. So `/messages` and its kin now ask the graph, in one read for a page that has any,
+and the comparison of dates is deleted. The field is absent where the event's state is unknown or only lent, and before the finalize. Nothing new is stored.
 
 What stays inexact is a message on a branch beside the user's join that arrives after it, in a room with `shared` history. It says `join`, which clients also assume of a missing field.
 
 ## Tests
 
-`crates/sync/worker/tests/sync/readings.rs`, and `fetched_history_says_what_the_reader_was_at_each_event`. Tests that compare two answers now leave out the value of `age`.
+`crates/sync/worker/tests/sync/readings.rs`, and the two tests named `fetched_history_...` in `federation/backfill/reading.rs`. Tests that compare two answers now leave out the value of `age`.
