@@ -3,7 +3,7 @@
 use std::slice;
 
 use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
-use halyard_model::{Error, Result, SignedEvent};
+use halyard_model::{Error, Format, Result, SignedEvent};
 use halyard_protocol::{
     gaps::IsOwed,
     rooms::{FindEvent, GraphEvents, ReadGraph, Walk},
@@ -44,8 +44,10 @@ async fn walk(
     let query = ReadGraph { room: room.clone(), server: server.clone(), walk };
     let mut found = services.read(query.clone()).await;
     // A server that is out of the room can ask nobody else.
-    if let (Err(Error::Refused { status: 404, .. }), Walk::StateBefore(event)) =
-        (&found, &query.walk)
+    if let (
+        Err(Error::Refused { status: 404, .. }),
+        Walk::StateBefore(event) | Walk::StateIdsBefore(event),
+    ) = (&found, &query.walk)
     {
         let is_owed = IsOwed { room: room.clone(), server: server.clone(), event: event.clone() };
         if services.read(is_owed).await?
@@ -124,7 +126,11 @@ async fn state_ids(
     request: Signed<state_ids::Request>,
 ) -> ApiResult<state_ids::Response> {
     let Signed { origin, body } = request;
-    let state = walk(&ctx, origin, body.room_id, Walk::StateBefore(body.event_id)).await?;
+    let before = match ctx.cluster.format() >= Format(7) {
+        true => Walk::StateIdsBefore(body.event_id),
+        false => Walk::StateBefore(body.event_id),
+    };
+    let state = walk(&ctx, origin, body.room_id, before).await?;
     let ids = |events: Vec<SignedEvent>| events.into_iter().map(|event| event.id).collect();
     Ok(state_ids::Response::new(ids(state.auth_chain), ids(state.events)))
 }

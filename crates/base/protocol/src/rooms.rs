@@ -332,16 +332,26 @@ request!(Query ReadGraph in Bulk by room -> GraphEvents);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Walk {
     Event(OwnedEventId),
-    Missing { earliest: Vec<OwnedEventId>, latest: Vec<OwnedEventId>, limit: u32, min_depth: u64 },
-    Backfill { from: Vec<OwnedEventId>, limit: u32 },
+    Missing {
+        earliest: Vec<OwnedEventId>,
+        latest: Vec<OwnedEventId>,
+        limit: u32,
+        min_depth: u64,
+    },
+    Backfill {
+        from: Vec<OwnedEventId>,
+        limit: u32,
+    },
     StateBefore(OwnedEventId),
     AuthChain(OwnedEventId),
+    /// As `StateBefore`, but each event is an empty object. It is served from format 7 on.
+    StateIdsBefore(OwnedEventId),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GraphEvents {
     pub events: Vec<SignedEvent>,
-    /// Only for [`Walk::StateBefore`].
+    /// Only for a walk of state.
     pub auth_chain: Vec<SignedEvent>,
 }
 

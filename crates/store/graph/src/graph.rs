@@ -238,6 +238,11 @@ impl<'a> Graph<'a> {
         self.nodes.borrow_mut().entry(no).or_insert_with(|| self.storage.node(no)).clone()
     }
 
+    pub(crate) fn gist(&self, no: EventNo) -> crate::Gist {
+        let held = self.nodes.borrow().get(&no).map(|node| node.gist());
+        held.unwrap_or_else(|| self.storage.gist(no))
+    }
+
     /// `None` for the number 0, which is how tries say "absent".
     pub(crate) fn node_if(&self, no: EventNo) -> Option<Arc<Node>> {
         (no != 0).then(|| self.node(no))

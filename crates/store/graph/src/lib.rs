@@ -55,7 +55,7 @@ pub use packed::{EventHash, StoredId, StoredNode, Surroundings};
 pub use receive::{FailedSticky, Review};
 pub use resolver::{Conflict, Resolver, StandardResolver};
 pub use storage::{
-    AwaitedKey, Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Outset, Revisit, Seal, SlotNo,
-    Storage, Writes,
+    AwaitedKey, Caveats, Doubt, EventNo, Gist, Ground, Head, Marks, Node, Outset, Revisit, Seal,
+    SlotNo, Storage, Writes,
 };
 pub use trie::Page;

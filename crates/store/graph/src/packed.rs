@@ -23,7 +23,7 @@ use serde::{
 use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
-use crate::{EventNo, Node, SlotNo, pdu::Pdu, status::Verdict, storage::States};
+use crate::{EventNo, Gist, Node, SlotNo, pdu::Pdu, status::Verdict, storage::States};
 
 /// Stands where a whole node has its number, which is never this.
 const PACKED: EventNo = 0;
@@ -161,6 +161,19 @@ impl StoredNode {
 
     pub fn is_sharing(&self) -> bool {
         matches!(self, Self::Packed(packed) if packed.own.is_none())
+    }
+
+    pub fn gist(self) -> Gist {
+        match self {
+            Self::Whole(node) => node.gist(),
+            Self::Packed(packed) => Gist {
+                id: packed.id.id(),
+                is_state: packed.own.is_some_and(|own| own.state_key.is_some()),
+                is_out_of_band: packed.verdict == Verdict::OutOfBand,
+                has_place: packed.states.is_some(),
+                auth: packed.auth,
+            },
+        }
     }
 
     pub fn unpack(self, no: EventNo, room: &RoomId, around: &impl Surroundings) -> Arc<Node> {

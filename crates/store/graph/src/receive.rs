@@ -226,7 +226,8 @@ impl Graph<'_> {
 
     /// Whether the graph has an event: with its state, if it is to be a parent.
     pub fn holds(&self, id: &EventId, as_parent: bool) -> bool {
-        self.find(id).is_some_and(|event| !as_parent || event.states.is_some())
+        let held = self.number(id).map(|no| self.gist(no));
+        held.is_some_and(|event| !event.is_out_of_band && (!as_parent || event.has_place))
     }
 
     fn take(&mut self, arrival: &Arrival, intake: &mut Intake) -> Result<Verdict> {

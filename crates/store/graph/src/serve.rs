@@ -1,12 +1,12 @@
 //! Answers other servers' questions about the graph, as far as each is entitled to know.
 
 use std::{
-    collections::{BinaryHeap, HashSet},
+    collections::{BTreeSet, BinaryHeap, HashSet},
     slice,
     sync::Arc,
 };
 
-use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
+use halyard_model::{Error, Json, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, Walk};
 use ruma::{
     EventId, OwnedEventId, ServerName,
@@ -16,10 +16,10 @@ use ruma::{
     },
 };
 use ruma_state_res::Event;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
-    EventNo, Graph, Node, SlotNo,
+    EventNo, Gist, Graph, Node, SlotNo,
     graph::{CREATE, JOIN_RULES, POWER_LEVELS, SERVER_ACL},
     local::MAX_PARENTS,
     pdu::{Fields, Pdu},
@@ -99,13 +99,16 @@ impl Graph<'_> {
                 let events = whole(self.auth_chain(&[self.served(id)?.no]));
                 return Ok(GraphEvents { events, auth_chain: Vec::new() });
             }
-            Walk::StateBefore(id) => {
+            Walk::StateBefore(id) | Walk::StateIdsBefore(id) => {
                 let anchor = self.served(id)?;
                 let unknown = || Error::not_found("the state at that event is unknown");
                 let states = anchor.states.ok_or_else(unknown)?;
                 let state = Vec::from_iter(self.forest.values(states.before));
                 // A joining server needs the chain of the event itself too.
                 let citing = [state.as_slice(), &[anchor.no]].concat();
+                if let Walk::StateIdsBefore(_) = walk {
+                    return Ok(self.ids_alone(state, &citing, last_readable));
+                }
                 let auth_chain = whole(self.auth_chain(&citing));
                 let is_open = self.server.identity.is_ours(server)
                     || anchor.is_established() && self.is_visible(&anchor, &members);
@@ -192,7 +195,10 @@ impl Graph<'_> {
             return Ok(Reach { last_readable: EventNo::MAX, is_only_placing: false });
         }
         let anchors = match walk {
-            Walk::Event(id) | Walk::StateBefore(id) | Walk::AuthChain(id) => slice::from_ref(id),
+            Walk::Event(id)
+            | Walk::StateBefore(id)
+            | Walk::StateIdsBefore(id)
+            | Walk::AuthChain(id) => slice::from_ref(id),
             Walk::Missing { latest: ids, .. } | Walk::Backfill { from: ids, .. } => ids,
         };
         let departure = self.storage.departure(server);
@@ -203,11 +209,17 @@ impl Graph<'_> {
         // Where a merge undid a join, the server must place a side that never had it.
         let cause = self.storage.cause(server);
         let leads_to_cause = |id: &OwnedEventId| {
-            let is_behind_it = matches!(walk, Walk::StateBefore(_) | Walk::Missing { .. });
+            let is_behind_it = matches!(
+                walk,
+                Walk::StateBefore(_) | Walk::StateIdsBefore(_) | Walk::Missing { .. }
+            );
             self.find(id).is_some_and(|it| it.no < cause || it.no == cause && is_behind_it)
         };
         // It may have been fetched since, for this very request.
-        if let Walk::Event(id) | Walk::StateBefore(id) | Walk::AuthChain(id) = walk
+        if let Walk::Event(id)
+        | Walk::StateBefore(id)
+        | Walk::StateIdsBefore(id)
+        | Walk::AuthChain(id) = walk
             && self.is_history_before(id, cause)
         {
             return Ok(Reach { last_readable: EventNo::MAX, is_only_placing: true });
@@ -279,16 +291,44 @@ impl Graph<'_> {
 
     /// All that these events cite as auth events, directly or not, oldest first.
     pub(crate) fn auth_chain(&self, events: &[EventNo]) -> Vec<EventNo> {
+        self.auth_chain_by(events, |no| self.node(no).gist())
+    }
+
+    /// `gist` is asked once for each of the events, and for all that they cite.
+    fn auth_chain_by(
+        &self,
+        events: &[EventNo],
+        mut gist: impl FnMut(EventNo) -> Gist,
+    ) -> Vec<EventNo> {
         // From version 12 no event cites the create event, but every check needs it.
-        let mut chain = FxHashSet::from_iter(self.head.create);
-        let mut pending = events.to_vec();
+        let mut chain = BTreeSet::from_iter(self.head.create);
+        let mut pending = Vec::from_iter(events.iter().copied().chain(self.head.create));
+        let mut is_state = FxHashMap::default();
         while let Some(event) = pending.pop() {
-            pending.extend(self.node(event).auth.iter().filter(|cited| chain.insert(**cited)));
+            is_state.entry(event).or_insert_with(|| {
+                let gist = gist(event);
+                pending.extend(gist.auth.iter().filter(|cited| chain.insert(**cited)));
+                gist.is_state
+            });
         }
         // An event that waits has passed no rule, and may cite any message.
-        let mut chain = Vec::from_iter(chain.into_iter().filter(|no| self.node(*no).is_state()));
-        chain.sort_unstable();
-        chain
+        chain.into_iter().filter(|no| is_state[no]).collect()
+    }
+
+    /// Of a `state`, and of the auth chain of `citing`, which includes it.
+    fn ids_alone(&self, state: Vec<EventNo>, citing: &[EventNo], last: EventNo) -> GraphEvents {
+        let mut ids = FxHashMap::default();
+        let chain = self.auth_chain_by(citing, |no| {
+            let gist = self.gist(no);
+            ids.insert(no, gist.id.clone());
+            gist
+        });
+        let empty = Json::empty_object();
+        let [events, auth_chain] = [state, chain].map(|events| {
+            let readable = events.into_iter().filter(|no| *no <= last);
+            readable.map(|no| SignedEvent { id: ids[&no].clone(), pdu: empty.clone() }).collect()
+        });
+        GraphEvents { events, auth_chain }
     }
 
     /// Pruned if history visibility hides it from all of a server's users. A redaction must reach

@@ -32,6 +32,9 @@ pub(crate) type State = Trie;
 /// One room's rows, as earlier [`Writes`] left them.
 pub trait Storage {
     fn node(&self, no: EventNo) -> Arc<Node>;
+    fn gist(&self, no: EventNo) -> Gist {
+        self.node(no).gist()
+    }
     fn page(&self, no: u32) -> Arc<Page>;
     fn find(&self, id: &EventId) -> Option<EventNo>;
     fn marks(&self, id: &EventId) -> Marks;
@@ -191,7 +194,26 @@ pub(crate) struct States {
     pub after: State,
 }
 
+/// What can be read of a [`Node`] without building its event's text, which takes most of the time.
+pub struct Gist {
+    pub(crate) id: OwnedEventId,
+    pub(crate) auth: SmallVec<[EventNo; 4]>,
+    pub(crate) is_state: bool,
+    pub(crate) is_out_of_band: bool,
+    pub(crate) has_place: bool,
+}
+
 impl Node {
+    pub(crate) fn gist(&self) -> Gist {
+        Gist {
+            id: self.id().clone(),
+            auth: self.auth.clone(),
+            is_state: self.is_state(),
+            is_out_of_band: self.verdict == Verdict::OutOfBand,
+            has_place: self.states.is_some(),
+        }
+    }
+
     pub fn id(&self) -> &OwnedEventId {
         self.pdu.id()
     }

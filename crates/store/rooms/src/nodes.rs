@@ -32,8 +32,11 @@ impl Surroundings for RoomRows<'_> {
 }
 
 pub fn get(rows: &RoomRows, no: EventNo, around: &impl Surroundings) -> Arc<Node> {
-    let stored = NODES.get(rows.rows, (rows.room, no)).expect("a numbered event is stored");
-    stored.unpack(no, rows.room, around)
+    stored(rows, no).unpack(no, rows.room, around)
+}
+
+pub fn stored(rows: &RoomRows, no: EventNo) -> StoredNode {
+    NODES.get(rows.rows, (rows.room, no)).expect("a numbered event is stored")
 }
 
 pub fn from<'a>(rows: &'a RoomRows, first: EventNo) -> impl Iterator<Item = Arc<Node>> + 'a {

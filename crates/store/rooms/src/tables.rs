@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_graph::{
-    Caveats, Doubt, EventNo, FailedSticky, Ground, Head, Marks, Node, Outset, Page, Review,
+    Caveats, Doubt, EventNo, FailedSticky, Gist, Ground, Head, Marks, Node, Outset, Page, Review,
     Revisit, Seal, SlotNo, Storage, Writes,
 };
 use halyard_model::{MEMBER, StateKey};
@@ -43,6 +43,10 @@ pub struct RoomRows<'a> {
 impl Storage for RoomRows<'_> {
     fn node(&self, no: EventNo) -> Arc<Node> {
         nodes::get(self, no, self)
+    }
+
+    fn gist(&self, no: EventNo) -> Gist {
+        nodes::stored(self, no).gist()
     }
 
     fn page(&self, no: u32) -> Arc<Page> {

@@ -16,9 +16,23 @@ use serde_json::{Value, json};
 use crate::*;
 
 impl Scene {
+    /// A state is also asked for by its ids, which must be the same, or refused alike.
     pub fn ask(&self, server: &str, walk: Walk) -> Result<GraphEvents> {
-        let (room, server) = (self.history.room.clone(), server.try_into().unwrap());
-        self.partition.read(ReadGraph { room, server, walk })
+        let read = |walk| {
+            let (room, server) = (self.history.room.clone(), server.try_into().unwrap());
+            self.partition.read(ReadGraph { room, server, walk })
+        };
+        if let Walk::StateBefore(event) = &walk {
+            let ids = |found: GraphEvents| {
+                [found.events, found.auth_chain]
+                    .map(|all| Vec::from_iter(all.into_iter().map(|it| it.id)))
+            };
+            assert_eq!(
+                read(Walk::StateIdsBefore(event.clone())).map(ids),
+                read(walk.clone()).map(ids)
+            );
+        }
+        read(walk)
     }
 
     fn pdu_for(&self, server: &str, event: &OwnedEventId) -> Result<Value> {
