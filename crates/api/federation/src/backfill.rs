@@ -4,6 +4,7 @@
 //!
 //! [backfilling]: https://spec.matrix.org/v1.16/server-server-api/#backfilling-and-retrieving-missing-events
 
+mod ahead;
 pub mod errand;
 mod round;
 
@@ -198,12 +199,16 @@ async fn ask<'a>(
     let _permit = services.peers.fetch_permit(&server).await;
     let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
     SILENT.insert(fetch.server.clone(), Instant::now());
-    // A full page, however few the client wants, since each page costs a fetch of state.
-    let request =
-        get_backfill::v1::Request::new(room.into(), from.into(), MAX_BACKFILL_EVENTS.into());
-    let events = services.peers.send(&fetch.server, request).await?.pdus;
+    let events = request_page(&fetch, from.into()).await?;
     SILENT.remove(&fetch.server);
     Ok(Page { fetch, events })
+}
+
+/// A full page, however few the client wants, since each commit costs a fetch of state.
+async fn request_page(fetch: &Fetch<'_>, from: Vec<OwnedEventId>) -> Result<Vec<Box<RawValue>>> {
+    let request =
+        get_backfill::v1::Request::new(fetch.room.clone(), from, MAX_BACKFILL_EVENTS.into());
+    Ok(fetch.services.peers.send(&fetch.server, request).await?.pdus)
 }
 
 /// Commits what `asked` leads to in a page. Returns those of them that need no more asking.
@@ -220,7 +225,10 @@ async fn fill(
     if fetch.extend(&mut branch, events.clone()).await?.is_none() && end.is_none() {
         find_way_into(fetch, &mut branch, events, asked.into(), is_last_resort).await?;
     }
-    fetch.commit(&mut branch, Source::Backfill).await?;
+    match end {
+        None => ahead::commit(fetch, branch).await?,
+        Some(_) => drop(fetch.commit(&mut branch, Source::Backfill).await?),
+    }
     let lacking = fetch.unknown(asked.into(), true).await?;
     let given = Vec::from_iter(asked.iter().filter(|id| !lacking.contains(id)).cloned());
     if given.is_empty() { Err(nothing()) } else { Ok(given) }

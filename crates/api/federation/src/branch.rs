@@ -16,7 +16,7 @@ use ruma::{EventId, OwnedEventId, RoomId};
 
 type Needs = fn(&Pdu) -> Vec<&OwnedEventId>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Branch {
     /// Each with its place in the order of arrival.
     events: HashMap<OwnedEventId, (usize, Pdu)>,
@@ -168,6 +168,16 @@ impl Branch {
     pub fn settled_parents(&self, events: &[OwnedEventId]) -> Vec<OwnedEventId> {
         let parents = events.iter().filter_map(|id| self.event(id)).flat_map(|it| &it.prev_events);
         parents.filter(|id| !self.is_wanted(id)).unique().cloned().collect()
+    }
+
+    /// The open parents that may yet be had.
+    pub fn wanted(&self) -> impl Iterator<Item = &OwnedEventId> {
+        self.open.keys().filter(|id| self.is_wanted(id))
+    }
+
+    /// In keys, of those that bridge its gaps.
+    pub fn largest_state(&self) -> usize {
+        self.state_before.values().map(Vec::len).max().unwrap_or(0)
     }
 
     pub fn is_wanted(&self, id: &EventId) -> bool {

@@ -1,5 +1,6 @@
 //! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
 
+mod ahead;
 mod background;
 mod keyless;
 mod lies;
