@@ -10,7 +10,7 @@ use crate::{Rows, Table, TableNo, ledger::Target};
 
 /// By the first commit of each run.
 const RUNS: Table<CommitNo, Vec<Position>> = Table::new(TableNo::PositionRuns);
-/// By the position of each run's first commit.
+/// By the position of each run's first commit. Only release 0.5.0 reads it, to which a node may go back.
 const RUN_STARTS: Table<(Position,), CommitNo> = Table::new(TableNo::PositionRunStarts);
 
 const RUN_LENGTH: u64 = 32;
@@ -71,12 +71,16 @@ impl KnownRuns {
     }
 }
 
-/// The newest commit whose recorded position is at or before `position`.
-pub(crate) fn commit_at(rows: &Rows, position: Position) -> CommitNo {
-    let started = || RUN_STARTS.range(rows, ..=(position,)).next_back();
-    let Some(start) = (position > Position(0)).then(started).flatten() else { return CommitNo(0) };
-    let run = RUNS.get(rows, start.value).expect("a run is written with its start");
-    CommitNo(start.value.0 + run.partition_point(|at| *at <= position) as u64 - 1)
+/// The newest commit up to `last` that `is_early`, which holds for all commits before some point.
+///
+/// It bisects at multiples of powers of two, so that searches share the runs that they read. A scan of
+/// [`RUN_STARTS`] would read a block from each of the tree's files.
+pub(crate) fn newest(last: CommitNo, is_early: impl Fn(CommitNo) -> bool) -> CommitNo {
+    let bits = (0..u64::BITS - last.0.leading_zeros()).rev();
+    bits.fold(CommitNo(0), |found, bit| {
+        let later = CommitNo(found.0 | 1 << bit);
+        if later <= last && is_early(later) { later } else { found }
+    })
 }
 
 #[cfg(test)]
@@ -96,7 +100,8 @@ mod tests {
             assert_eq!(recorded, CommitNo(100));
             assert!((0..=101).filter_map(|commit| of(&rows, CommitNo(commit))).eq(all.clone()));
             for position in 0..1020 {
-                assert_eq!(commit_at(&rows, Position(position)).0, (position / 10).min(100));
+                let is_early = |commit| of(&rows, commit).unwrap() <= Position(position);
+                assert_eq!(newest(recorded, is_early).0, (position / 10).min(100));
             }
         }
     }

@@ -17,7 +17,7 @@ pub struct View {
 
 #[derive(Clone)]
 pub(crate) struct Translations {
-    /// The latest answers of [`View::commit_at`]. Each takes a scan, and the reads of a room that a
+    /// The latest answers of [`View::commit_at`]. Each takes a search, and the reads of a room that a
     /// worker begins to follow all name one position.
     commits: Arc<Cache<(Era, Position), CommitNo>>,
     runs: Arc<positions::KnownRuns>,
@@ -103,10 +103,9 @@ impl View {
     fn recorded_commit_at(&self, position: Position) -> CommitNo {
         let (known, key) = (&self.translations.commits, (self.horizon.era, position));
         known.get(&key).unwrap_or_else(|| {
-            let commit = positions::commit_at(self, position);
-            if !self.is_cut_short() {
-                known.insert(key, commit);
-            }
+            let is_early = |commit| self.position_of(commit).is_some_and(|at| at <= position);
+            let commit = positions::newest(self.upto(), is_early);
+            known.insert(key, commit);
             commit
         })
     }
