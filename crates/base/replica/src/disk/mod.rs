@@ -16,6 +16,7 @@ mod journal;
 mod manifest;
 mod mirror;
 mod renewal;
+mod repeats;
 mod runway;
 mod stalls;
 mod throttle;
@@ -345,7 +346,8 @@ impl Disk {
 
     pub(crate) fn raft_view(&self) -> View {
         let snapshot = self.0.writer.snapshot();
-        let moment = Arc::new(view::Moment { seqno: snapshot.seqno(), buffers: Vec::new() });
+        let moment =
+            Arc::new(view::Moment { seqno: snapshot.seqno(), buffers: Vec::new(), repeats: None });
         View::new(self.0.raft.tree.clone(), moment, snapshot, self.0.health.clone())
     }
 

@@ -28,6 +28,7 @@ use super::{
     expiry::Expiry,
     health::Health,
     mirror::Mirror,
+    repeats::Repeats,
     tiers::{self, Depth, Levels, Step},
     view::Moment,
 };
@@ -71,6 +72,8 @@ struct Writing {
     open: Arc<Buffer>,
     /// Not yet flushed, and newest first.
     sealed: VecDeque<Arc<Buffer>>,
+    /// Replaced whenever the files change, and before a buffer that they have taken in is dropped.
+    repeats: Arc<Repeats>,
     /// Each value that `visible` has had and that a view may still hold, oldest first.
     published: VecDeque<Weak<Moment>>,
 }
@@ -91,7 +94,10 @@ impl Tree {
         let mirror = Mirror::of(&lsm, config(SequenceNumberCounter::default()))?;
         let path = lsm.tree_config().path.clone();
         seqno.set(lsm.get_highest_seqno().unwrap_or_default() + 1);
-        let visible = Arc::new(Moment { seqno: seqno.get(), buffers: Vec::new() });
+        let repeats = Arc::<Repeats>::default();
+        let visible =
+            Moment { seqno: seqno.get(), buffers: Vec::new(), repeats: Some(repeats.clone()) };
+        let visible = Arc::new(visible);
         allotment.filed_bytes = lsm.disk_space();
         let writing = Writing {
             entries: 0,
@@ -99,6 +105,7 @@ impl Tree {
             allotment,
             open: Arc::default(),
             sealed: VecDeque::new(),
+            repeats,
             published: [Arc::downgrade(&visible)].into(),
         };
         Ok(Self(Arc::new(Shared {
@@ -207,7 +214,7 @@ impl Tree {
                 if let Some((tables, large)) = files {
                     lsm.register_tables(&tables, large.as_deref(), None, &[], oldest)?;
                 }
-                self.0.mirror.catch_up(lsm);
+                self.show_files();
                 self.0.writing.lock().sealed.pop_back();
                 self.0.writing.lock().allotment.filed_bytes = lsm.disk_space();
                 tiers::in_order(lsm).map_or(Ok(()), |step| lsm.compact(step.strategy(), oldest))
@@ -269,7 +276,7 @@ impl Tree {
     fn chore(&self, work: impl FnOnce(&AnyTree, SeqNo) -> lsm_tree::Result<()>) -> io::Result<()> {
         let Shared { lsm, mirror, path, writing, health, chore_done, .. } = &*self.0;
         let oldest_view = || {
-            mirror.catch_up(lsm);
+            self.show_files();
             let oldest = self.publish(&mut writing.lock());
             health.check(mirror.forget_before(oldest)).map(|()| oldest)
         };
@@ -282,10 +289,18 @@ impl Tree {
         done
     }
 
+    /// Has the next view that is published read the files as they are now.
+    fn show_files(&self) {
+        self.0.mirror.catch_up(&self.0.lsm);
+        let repeats = Arc::default();
+        self.0.writing.lock().repeats = repeats;
+    }
+
     /// Moves new views to the present, and returns where the oldest view reads.
     fn publish(&self, writing: &mut Writing) -> SeqNo {
         let buffers = [&writing.open].into_iter().chain(&writing.sealed).cloned().collect();
-        let visible = Arc::new(Moment { seqno: self.0.seqno.get(), buffers });
+        let repeats = Some(writing.repeats.clone());
+        let visible = Arc::new(Moment { seqno: self.0.seqno.get(), buffers, repeats });
         writing.published.push_back(Arc::downgrade(&visible));
         *self.0.visible.write() = visible;
         writing.published.retain(|published| published.strong_count() > 0);

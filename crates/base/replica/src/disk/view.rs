@@ -8,7 +8,7 @@ use lsm_tree::{
 };
 use serde::de::DeserializeOwned;
 
-use super::{buffer::Buffer, health::Health};
+use super::{buffer::Buffer, health::Health, repeats::Repeats};
 use crate::types::decode;
 
 /// This key, and all above it, are ours and not the machine's.
@@ -32,6 +32,8 @@ pub(super) struct Moment {
     pub seqno: SeqNo,
     /// Newest first.
     pub buffers: Vec<Arc<Buffer>>,
+    /// Shared with the moments that have the same files, if those are a tree's.
+    pub repeats: Option<Arc<Repeats>>,
 }
 
 impl View {
@@ -56,10 +58,14 @@ impl View {
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Slice>> {
-        let Moment { seqno, buffers } = &*self.moment;
+        let Moment { seqno, buffers, repeats } = &*self.moment;
         let buffered = buffers.iter().find_map(|buffer| buffer.get(key, *seqno));
         let filed = || self.health.check(self.read_files(|| self.lsm.get(key, *seqno)));
-        buffered.map_or_else(filed, Ok)
+        match (buffered, repeats) {
+            (Some(value), _) => Ok(value),
+            (None, Some(repeats)) => repeats.get(key, filed),
+            (None, None) => filed(),
+        }
     }
 
     pub fn prefix(&self, prefix: &[u8]) -> Scan {
@@ -80,7 +86,7 @@ impl View {
     }
 
     pub(crate) fn scan(&self, start: Bound<&[u8]>, end: Bound<&[u8]>) -> Scan {
-        let Moment { seqno, buffers } = &*self.moment;
+        let Moment { seqno, buffers, .. } = &*self.moment;
         let filed = self.read_files(|| self.lsm.range::<&[u8], _>((start, end), *seqno, None));
         let filed = filed.map(|row| {
             let (key, value) = row.into_inner()?;

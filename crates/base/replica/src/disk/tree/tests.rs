@@ -33,7 +33,10 @@ fn key(random: &mut StdRng) -> Vec<u8> {
 
 fn compare(view: &View, model: &Model, random: &mut StdRng) {
     let (start, end) = (key(random), key(random));
-    assert_eq!(view.get(&start).unwrap().as_deref(), model.get(&start).map(Vec::as_slice));
+    // A key that comes again is answered from memory, also to other views.
+    for key in [&start, &start, &start, &vec![1], &vec![1, 0]] {
+        assert_eq!(view.get(key).unwrap().as_deref(), model.get(key).map(Vec::as_slice));
+    }
     let mut wanted = model.iter().filter(|(key, _)| (&start..&end).contains(key));
     let mut scan = view.range((Bound::Included(&start), Bound::Excluded(&end)));
     let from_front = [0.0, 0.5, 1.0][random.random_range(0..3)];
