@@ -50,7 +50,7 @@ groups:
         for: 30m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} zones could not be lost. `halyard admin status` says which, and why."
+          summary: "{{ $value }} zones are single points of failure. `halyard admin status` says which, and why."
 
       - alert: HalyardReplicaNotReady
         expr: halyard_replicas{phase!="ready"} > 0
@@ -126,7 +126,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "One write in a hundred takes over a second to get its position."
+          summary: "One write in a hundred takes over a second to be committed."
 
       - alert: HalyardLogLag
         expr: histogram_quantile(0.9, sum by (le, instance) (rate(halyard_feed_lag_seconds_bucket[5m]))) > 0.5
@@ -140,13 +140,13 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is slow to fetch commits and wake their polls."
+          summary: "{{ $labels.instance }} is slow to fetch commits and wake the waiting syncs."
 
       - alert: HalyardFallingOffLog
         expr: increase(halyard_feed_restarts_total[15m]) > 2
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} keeps falling behind the log's tail, and reloads its users each time."
+          summary: "{{ $labels.instance }} keeps falling too far behind the log, and reloads its users each time."
 
       - alert: HalyardRefusingRequests
         expr: sum(rate(halyard_refusals_total{status="503"}[5m])) > 0.1

@@ -209,7 +209,7 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert f"{deleted} was deleted" in report
     assert "2 blocks on rooms\n" in report
     assert f"{deleted}:" not in report
-    assert f"{reset}: its tips resolve to another state here, in 1 keys" in report
+    assert f"{reset}: its forward extremities resolve to another state here, in 1 keys" in report
     assert ann.state(reset, "m.room.join_rules") == {"join_rule": "public"}
 
     assert [it for it, _ in history(ann, room) if it in (lost, mended, kept)] == [kept, mended]

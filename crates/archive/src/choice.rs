@@ -23,14 +23,15 @@ pub async fn cut(objects: &Objects, at_ms: Option<u64>) -> Result<Cut> {
     let name = match at_ms {
         Some(at_ms) => name_at(objects, at_ms).await?,
         None => (objects.newest(|it| it.is_whole).await?)
-            .with_context(|| format!("{objects} holds no whole moment yet"))?,
+            .with_context(|| format!("{objects} holds no complete restore point yet"))?,
     };
     if let Some(cut) = unless_damaged(objects.cut(name).await)? {
         return Ok(cut);
     }
     let earlier = objects.newest(|it| it.is_whole && *it < name).await?;
-    let advice = earlier
-        .map(|it| format!(". For the moment before it, give --at {}", time_text(it.time_ms)));
+    let advice = earlier.map(|it| {
+        format!(". For the restore point before it, give --at {}", time_text(it.time_ms))
+    });
     bail!("{name} in {objects} is damaged{}", advice.unwrap_or_default())
 }
 
@@ -40,11 +41,11 @@ async fn name_at(objects: &Objects, at_ms: u64) -> Result<CutName> {
         cuts.extend(objects.cuts_in(span).await?.into_iter().filter(|it| it.is_whole));
     }
     match candidates(&cuts, at_ms, now_ms())[..] {
-        [] => bail!("{objects} holds no moment that is so early"),
+        [] => bail!("{objects} holds no restore point that is so early"),
         [only] => Ok(only),
         ref several => bail!(
-            "a clock was wrong, so that time could mean any of these moments, of which each holds \
-             more than the one before. Give one of them to --at: {}",
+            "a clock was wrong, so that time could mean any of these restore points, of which \
+             each holds more than the one before. Give one of them to --at: {}",
             several.iter().map(|it| time_text(it.time_ms)).join(", ")
         ),
     }

@@ -71,7 +71,8 @@ impl Condition {
 
     /// Why old data stays for longer than it should.
     pub fn expiry_trouble(&self) -> Option<&str> {
-        let old_base = self.has_old_base.then_some("a partition's base is over two days old");
+        let old_base =
+            self.has_old_base.then_some("a partition's last full copy is over two days old");
         self.expiry_trouble.as_deref().or(old_base)
     }
 }

@@ -221,7 +221,7 @@ impl Draft {
             Some(Ok(extent)) => {
                 track.finish_base(extent, &self.frontier.partitions[usize::from(id.0)])
             }
-            Some(Err(error)) => drop(self.troubles.insert(id, format!("its base: {error}"))),
+            Some(Err(error)) => drop(self.troubles.insert(id, format!("its full copy: {error}"))),
             None => {}
         }
         self.generation = self.generation.max(generation);

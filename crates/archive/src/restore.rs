@@ -89,13 +89,14 @@ impl Moment {
         let newest = objects.newest_readable(|_| true).await?.unwrap_or_else(|| cut.clone());
         ensure!(
             at_ms.is_some() || cut.is_of(newest.frontier.epoch, newest.history),
-            "the last whole moment in {objects} is from before a restore, a forced recovery or a \
-             rollback, so it may hold what was given up then. To take it, add --at {}",
+            "the last complete restore point in {objects} is from before a restore, a forced \
+             recovery or a rollback, so it may hold what was given up then. To take it, add --at \
+             {}",
             time_text(cut.name.time_ms)
         );
         ensure!(
             objects.spans().await?.first() <= Some(&cut.first_span()),
-            "that moment has expired from {objects}"
+            "that restore point has expired from {objects}"
         );
         let replaced = cut.lineage().chain(newest.lineage()).unique();
         let replaced = replaced.filter(|epoch| *epoch != cut.frontier.epoch).collect();

@@ -97,7 +97,7 @@ impl Sequel {
         for span in objects.spans().await? {
             names.extend(objects.cuts_in(span).await?);
         }
-        let newest = *names.last().with_context(|| format!("{objects} holds no moment"))?;
+        let newest = *names.last().with_context(|| format!("{objects} holds no restore point"))?;
         let mut all = Vec::new();
         while let Some(stretch) = take_stretch(&objects, &mut names).await? {
             all.push(stretch);

@@ -234,6 +234,6 @@ async fn write_base(
     fail::fail_point!("archive.end_of_base", |_| anyhow::bail!("a test refuses it"));
     let listing = sealed(vec![postcard::to_stdvec(files.listing())?.into()]);
     objects.put(&base.listing(&extent), listing, Reserve::FOR_RENEWAL).await?;
-    tracing::info!(partition = %base.partition, bytes = files.listing().bytes(), "wrote a base");
+    tracing::info!(partition = %base.partition, bytes = files.listing().bytes(), "wrote a full copy of a partition to the archive");
     Ok(extent)
 }

@@ -151,6 +151,8 @@ struct State {
 }
 
 /// For an operator. It says what is held back, and how to end that.
+///
+/// Nodes of two releases compare this text in [`is_at_servers_site`], so it must not change.
 pub(crate) fn held_back(why: &str) -> Acting {
     Acting::HeldBack(format!(
         "{why}. So it reaches no other server, bridge or push gateway, deletes no file and leaves the \

@@ -19,7 +19,7 @@ const POLL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Exit after the story, instead of staying up for real clients
+    /// Exit after the demonstration, instead of staying up for real clients
     #[arg(long)]
     once: bool,
     /// Where clients connect. By default 127.0.0.1:8008, or any free port if that is taken
@@ -88,7 +88,7 @@ async fn tell_story(homeserver: &Homeserver, remotes: &Remotes) -> Result<()> {
          \x20      base <- Cara joins\n\
          \x20        ^---- Bob says hello <- invite only\n\n\
          \x20  State resolution puts his change first, so her join no longer counts. No event says\n\
-         \x20  that she left, so Halyard sends a tombstone, and clients stop encrypting for her:\n"
+         \x20  that she left, so Halyard sends a deletion marker, and clients stop encrypting for her:\n"
     );
     far.send(room, Draft::join_rule(bob, "invite").after([hello])).await?;
     print_sync(&mut client, room).await?;
@@ -117,7 +117,7 @@ fn describe(event: &Value) -> String {
     match event["type"].as_str() {
         Some("m.room.member") if event["unsigned"]["org.halyard.deleted"] == true => {
             format!(
-                "{}: leave (a tombstone, marked org.halyard.deleted)",
+                "{}: leave (a deletion marker, with org.halyard.deleted)",
                 text(&event["state_key"])
             )
         }

@@ -37,6 +37,7 @@ enum Command {
     Cluster(ClusterCommand),
     /// Run one node of a cluster
     Node {
+        /// The node's configuration, as `halyard cluster plan` wrote it
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
@@ -55,6 +56,7 @@ enum ClusterCommand {
     Up(local::UpArgs),
     /// Turn a list of nodes into a configuration file for each, and the secrets that they share
     Plan {
+        /// The plan, which lists the nodes and the settings that they share
         #[arg(value_name = "FILE")]
         plan: PathBuf,
         /// The folder to write to. Secrets that are already there are kept

@@ -52,7 +52,8 @@ pub async fn run(config: Config) -> Result<()> {
         node.start(server).await?;
         node.until_only_a_restart_helps().await;
         tracing::error!(
-            "stopping, to follow a log that has other disks than before. Start it again"
+            "stopping, because the log nodes now have other disks than when this node started. \
+             Start it again"
         );
         node.stop().await;
         std::process::exit(DISK_FAILED)

@@ -73,5 +73,5 @@ fn the_demo_shows_a_side_branch_join_and_a_deletion() {
     let story = printed(&output);
     assert!(output.status.success(), "{story}");
     assert!(story.contains("state_after  @cara:far.test: join"), "{story}");
-    assert!(story.contains("state_after  @cara:far.test: leave (a tombstone"), "{story}");
+    assert!(story.contains("state_after  @cara:far.test: leave (a deletion marker"), "{story}");
 }

@@ -40,7 +40,7 @@ impl Founder {
         if let Err(cause) = try_join_all(checks).await {
             let (mut next, now) = (self.next_complaint.lock(), Instant::now());
             if *next <= now {
-                tracing::warn!("no log is founded: {cause}");
+                tracing::warn!("the log cannot begin yet: {cause}");
                 *next = now + COMPLAIN_EVERY;
             }
             return Err(Error::unavailable(cause));

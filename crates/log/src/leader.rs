@@ -333,7 +333,7 @@ impl Leader {
             .as_ref()
             .is_none_or(|(_, reign)| reign.kind == ReignKind::Provisional);
         if is_provisional && !frontier.is_provisional() {
-            return Err(Declined::Failed(Error::unavailable("the log has not begun its reign")));
+            return Err(Declined::Failed(Error::unavailable("the log's leader is starting")));
         }
         Ok(frontier)
     }
@@ -360,6 +360,6 @@ fn elsewhere(group: &Group<LogMachine>) -> Declined {
 
 impl From<Sealed> for Declined {
     fn from(Sealed: Sealed) -> Self {
-        Self::Failed(Error::unavailable("the log is sealed until a forced recovery has finished"))
+        Self::Failed(Error::unavailable("the log is paused until a forced recovery has finished"))
     }
 }

@@ -191,7 +191,7 @@ impl Rosters {
         if seed.as_of != self.stands_at() {
             return Ok(());
         }
-        tracing::info!(partition = %seed.partition, "the log has taken in a partition's roster");
+        tracing::info!(partition = %seed.partition, "the log has stored a partition's list of members");
         let earlier = Earlier::Exact(Arc::unwrap_or_clone(seed.roster));
         self.by_partition[usize::from(seed.partition.0)].set(seed.partition, earlier, batch)
     }
@@ -307,7 +307,7 @@ async fn seed_all(leader: &Arc<Leader>, cluster: &Cluster) {
         let seed = |partition| async move {
             let seeded = seed(leader, cluster, partition).await;
             if let Err(Declined::Failed(error)) = seeded {
-                tracing::debug!(%error, %partition, "cannot give the log a roster yet");
+                tracing::debug!(%error, %partition, "cannot give the log a partition's list of members yet");
             }
         };
         stream::iter(due).for_each_concurrent(SEEDS_AT_ONCE, seed).await;

@@ -83,5 +83,5 @@ async fn announce_keys(cluster: &Cluster, user: OwnedUserId) -> Result<()> {
 fn stand_in(cluster: &Cluster, user: &OwnedUserId) -> Result<String> {
     let mut owners = (0..STAND_INS).map(|nth| format!("{user}/{nth}"));
     let owner = owners.find(|owner| !cluster.is_down(cluster.partition_of(owner)));
-    owner.ok_or_else(|| Error::unavailable("the partitions are down"))
+    owner.ok_or_else(|| Error::unavailable("part of this server is down"))
 }

@@ -74,7 +74,7 @@ impl Tasks for Bridges {
                 () = changed.notified() => {}
                 outcome = self.serve(*number) => {
                     let Err(error) = outcome else { return };
-                    tracing::debug!(%error, "a bridge's courier goes back to what is stored");
+                    tracing::debug!(%error, "sending to a bridge restarts from its stored queue");
                     sleep(RETRY_PAUSE).await;
                 }
             }
@@ -282,7 +282,7 @@ impl Courier<'_> {
             None => self.bridges.write_within(&log, begin).await?,
         };
         if !is_next {
-            return Err(Error::unavailable("another worker has begun the next transaction"));
+            return Err(Error::unavailable("another sync node has begun the next transaction"));
         }
         self.heard.send_modify(|heard| heard.home = value.home.get().cloned());
         // None came between the last one and ours, so the first such record is ours.
@@ -352,7 +352,7 @@ impl Courier<'_> {
                 continue;
             }
             if self.heard.borrow().last_begun > transaction.position {
-                return Err(Error::unavailable("another worker has delivered this transaction"));
+                return Err(Error::unavailable("another sync node has delivered this transaction"));
             }
             let Some(json) = json else { return taken(had_any) };
             let (path, json) = (&["transactions", &id.to_string()], Some(json));

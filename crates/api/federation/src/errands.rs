@@ -72,7 +72,9 @@ impl Tasks for Errands {
             match Box::pin(attempt(&self.ctx, errand, &mut watch, &mut pace)).await {
                 Ok(true) => return,
                 Ok(false) => {}
-                Err(error) => tracing::debug!(?errand, %error, "an errand will be tried again"),
+                Err(error) => {
+                    tracing::debug!(?errand, %error, "a federation task will be tried again")
+                }
             }
             drop(place);
             sleep(pace.rest).await;
@@ -207,7 +209,7 @@ impl Open<'_> {
         let (errand, read) = (self.errand.clone(), self.held.load);
         let left = match left {
             Err(error) if error.is_refusal() => {
-                tracing::info!(?errand, %error, "gave up an errand");
+                tracing::info!(?errand, %error, "gave up a federation task");
                 Vec::new()
             }
             left => left?,

@@ -89,7 +89,7 @@ pub async fn judge_again(ctx: &Ctx, tray: Tray, count: u64) -> Result<()> {
         (from, judged) = (last + 1, judged + page.len() as u64);
         let judging = paid_by(Some(Payer::server(&tray.origin)), judge_page(ctx, &tray, page));
         if let Err(error) = judging.await {
-            tracing::debug!(?tray, %error, "events go on waiting");
+            tracing::debug!(?tray, %error, "another server's events are still waiting in the inbound queue");
         }
     }
     Ok(())

@@ -142,7 +142,11 @@ impl Tasks for Spools {
                 Some(Ok(false)) => return,
                 Some(Ok(true)) => failing_since = None,
                 outcome => {
-                    tracing::debug!(?spool, ?outcome, "a spool goes on waiting");
+                    tracing::debug!(
+                        ?spool,
+                        ?outcome,
+                        "events for a partition that is down are still waiting"
+                    );
                     drop(place);
                     let failing_for = failing_since.get_or_insert_with(Instant::now).elapsed();
                     sleep(back_off(failing_for).min(LONGEST_PAUSE)).await;

@@ -111,7 +111,8 @@ impl Media {
     fn own_store(&self) -> Result<&MediaStore> {
         self.store.as_ref().ok_or_else(|| {
             Error::forbidden(
-                "This server takes no files, because its operator has named no S3 bucket or folder for them",
+                "Uploads are off, because this server's operator has configured no S3 bucket or \
+                 folder for them",
             )
         })
     }

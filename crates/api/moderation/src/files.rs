@@ -189,9 +189,9 @@ pub async fn quarantine(
 ) -> Result<()> {
     mark(cluster, file, Marking::Set(Mark::Quarantined(by))).await?;
     match media.filter(|_| file.server == ours) {
-        Some(media) if media.read(&file.id).await?.is_none() => {
-            Err(Error::not_found(format!("There is no {file}. The address is barred all the same")))
-        }
+        Some(media) if media.read(&file.id).await?.is_none() => Err(Error::not_found(format!(
+            "There is no {file}. The address is quarantined all the same"
+        ))),
         _ => Ok(()),
     }
 }

@@ -78,7 +78,10 @@ async fn set_visibility(ctx: Ctx, request: Client<set::Request>) -> ApiResult<se
     check_choice("visibility", Some(&visibility), &["public", "private"])?;
     let is_listed = visibility == Visibility::Public;
     if !moderates(&ctx, &user, &room).await? {
-        return Err(Error::forbidden("Only who may set a room's address may list it").into());
+        return Err(Error::forbidden(
+            "Only a member who may set the room's canonical alias may list it in the directory",
+        )
+        .into());
     }
     ctx.cluster.write(SetListed { room, is_listed }).await?;
     Ok(set::Response::new())

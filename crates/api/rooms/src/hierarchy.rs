@@ -184,8 +184,11 @@ async fn walk(ctx: Ctx, request: Client<client::Request>) -> ApiResult<client::R
     let settings = format!("{}_{deepest}_", body.suggested_only);
     let from = match body.from.as_deref().filter(|from| !from.is_empty()) {
         None => Bookmark::default(),
-        Some(from) => (from.strip_prefix(&settings).and_then(Bookmark::parse))
-            .ok_or_else(|| Error::invalid_param("`from` is not from a walk with these settings"))?,
+        Some(from) => {
+            (from.strip_prefix(&settings).and_then(Bookmark::parse)).ok_or_else(|| {
+                Error::invalid_param("`from` is not from a request with these settings")
+            })?
+        }
     };
     let via = Vec::from_iter(body.room_id.server_name().map(ToOwned::to_owned));
     let mut walk = Walk {

@@ -56,7 +56,7 @@ impl Asked {
         let began = Instant::now();
         for partition in Vec::from_iter(ctx.cluster.map().partition_ids()) {
             if let Err(error) = self.go_through(ctx, partition).await {
-                tracing::debug!(%error, "an inquiry will be tried again");
+                tracing::debug!(%error, "a check of a user at their provider or directory will be tried again");
             }
         }
         sleep((4 * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST)).await;
@@ -94,7 +94,7 @@ async fn swap(
     let (ends, expected) = (next.is_none(), expected.cloned());
     let is_done = services.cluster.write(SwapBacking { user: user.into(), expected, next }).await?;
     if is_done && ends {
-        tracing::info!(%user, "their provider or directory has withdrawn its word");
+        tracing::info!(%user, "logging a user out, because their provider or directory no longer knows them");
     }
     Ok(is_done)
 }

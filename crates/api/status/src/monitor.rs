@@ -27,14 +27,14 @@ const SAMPLES_A_WINDOW: usize = 60;
 pub(crate) const LOADS: [(&str, &str); 3] = [
     ("Shards", "halyard_sync_shards"),
     ("Users", "halyard_sync_users"),
-    ("Parked polls", "halyard_sync_parked_polls"),
+    ("Waiting syncs", "halyard_sync_parked_polls"),
 ];
 
 /// The page's latency columns, and the histogram behind each.
 pub(crate) const LATENCIES: [(&str, &str); 4] = [
-    ("Write to position", "halyard_partition_command_seconds"),
+    ("Write latency", "halyard_partition_command_seconds"),
     ("Log lag", "halyard_feed_lag_seconds"),
-    ("Record to wake", "halyard_sync_wake_seconds"),
+    ("Time to wake syncs", "halyard_sync_wake_seconds"),
     ("Disk sync", "halyard_disk_sync_seconds"),
 ];
 

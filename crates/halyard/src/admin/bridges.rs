@@ -30,7 +30,7 @@ pub enum Command {
     },
     /// Print each bridge's id, user and URL
     List,
-    /// End a bridge's token and logins, and drop what it has not taken. Its users and rooms stay
+    /// End a bridge's token and logins, and drop its queue. Its users and rooms stay
     Remove { id: String },
     /// End the logins of a registration's users that date from 0.4.0 or Synapse, and so may be its bridge's
     EndOldLogins { file: PathBuf },

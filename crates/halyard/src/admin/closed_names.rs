@@ -21,7 +21,7 @@ pub async fn reopen(remote: &Remote) -> Result<()> {
         reopened.context("every partition needs a leader")?;
         next += 1;
     }
-    println!("Free names are given out again.");
+    println!("New accounts can be created again.");
     Ok(())
 }
 
@@ -30,7 +30,8 @@ pub async fn are_closed(cluster: &Cluster, log: &Frontier) -> Result<bool> {
 }
 
 pub async fn pending(remote: &Remote, survey: &Survey) -> Option<String> {
-    let words = "Nobody gets a new account since the restore, until `halyard admin reopen-names`.";
+    let words =
+        "Nobody gets a new account after the restore until you run `halyard admin reopen-names`.";
     let read = async { are_closed(&remote.visit().await?, &survey.frontier).await };
     (!survey.frontier.replaced.is_empty() && timeout(PATIENCE, read).await.ok()?.ok()?)
         .then(|| words.into())

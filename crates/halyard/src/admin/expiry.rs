@@ -24,12 +24,13 @@ pub async fn pending(remote: &Remote, survey: &Survey) -> Vec<String> {
         timeout(PATIENCE, lag_of_purges_ms(remote, survey)),
         lag_of_archive_ms(remote, survey)
     );
-    let lags = [("Retention", purges.ok().flatten()), ("Old moments' expiry", archive)];
+    let lags = [("Retention", purges.ok().flatten()), ("The archive's expiry", archive)];
     let waits = lags.into_iter().filter_map(|(what, lag_ms)| {
         let hours = Some(lag_ms? / HOUR_MS).filter(|it| *it >= USUAL_LAG_HOURS)?;
         Some(format!(
-            "{what} is up to {hours} hours behind the clock, since it waits for measured time. \
-             The cluster was stopped for that long, or a clock is or was wrong."
+            "{what} is up to {hours} hours behind the clock, because it counts only the time that \
+             the cluster has run. The cluster was stopped for that long, or a clock is or was \
+             wrong."
         ))
     });
     clocks.into_iter().chain(waits).collect()

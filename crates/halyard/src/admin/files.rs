@@ -16,7 +16,7 @@ pub enum Command {
     /// Print the addresses of a user's or a room's files
     #[command(group = clap::ArgGroup::new("which").required(true))]
     List(Whose),
-    /// Serve a file to nobody, and keep it
+    /// Stop serving a file, but keep it
     #[command(group = clap::ArgGroup::new("which").required(true))]
     Quarantine {
         /// Such as mxc://example.org/abcd. It may be another server's
@@ -25,7 +25,7 @@ pub enum Command {
         #[command(flatten)]
         whose: Whose,
     },
-    /// Serve it again
+    /// Serve a quarantined file again
     Unquarantine { address: Address },
     /// Delete one of this server's files, and its thumbnails
     Delete {
@@ -90,7 +90,8 @@ pub async fn run(
                 }
             };
             println!(
-                "Quarantined {new} of {found} files. Any others are protected, or were down already."
+                "Quarantined {new} of {found} files. Any others are protected, or were already \
+                 quarantined or deleted."
             );
         }
         Command::Unquarantine { address } => {

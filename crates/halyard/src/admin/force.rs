@@ -73,8 +73,8 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         is_accepted || lost.is_empty(),
         "history is lost: {}.\n\
          If the newer disks still exist, start the nodes with those instead: it loses nothing.\n\
-         Forcing keeps what the stores hold now, and gives up the rest. A new epoch starts, \
-         every client is reset, and one-time keys are dropped.\n\
+         A forced recovery keeps what the stores hold now, and gives up the rest. Every client \
+         gets a full resync, and one-time keys are dropped.\n\
          To go ahead, add --accept-lost-writes.",
         lost.join("; ")
     );
@@ -82,10 +82,11 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         let awaited = stuck.iter().flat_map(|group| awaited(&survey, *group)).sorted().dedup();
         bail!(
             "these groups wait for {}: {}.\n\
-             If that can be started with its data, do so instead: it loses nothing.\n\
-             Forcing trusts the disks that remain. If one of them is an old copy, writes that were \
-             acknowledged are lost. Either way a new epoch starts, every client is reset, and \
-             one-time keys are dropped.\n\
+             If you can start the missing nodes with their data, do so instead: it loses \
+             nothing.\n\
+             A forced recovery trusts the disks that remain. If one of them is an old copy, \
+             writes that were acknowledged are lost. Either way every client gets a full resync, \
+             and one-time keys are dropped.\n\
              To go ahead, add --accept-lost-writes.",
             awaited.format(" and "),
             stuck.iter().format(", ")
@@ -100,12 +101,15 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let (earlier, generations) = (&survey.map, Mutex::default());
     let forcing = Forcing { remote, earlier, left_out: &left_out, may_have_lost, generations };
     let sealing = persist(PATIENCE, async || forcing.seal(None).await);
-    let ended = sealing.await.context("cannot seal the log")?;
+    let ended = sealing.await.context("cannot pause the log for the recovery")?;
     if let Err(obstacle) =
         persist(patience_with_steps(), async || forcing.finish(ended).await).await
     {
         forcing.cut_short(ended).await.with_context(|| {
-            format!("{obstacle:#}. The log stays sealed until this is run again, or a backup is restored")
+            format!(
+                "{obstacle:#}. The log stays paused, so the cluster refuses all requests, until \
+                 you run this again or restore a backup"
+            )
         })?;
         bail!(
             "the cluster is in a new epoch, but not every partition was recovered: {obstacle:#}. \
@@ -114,11 +118,14 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     }
     ensure!(
         left_out.is_empty(),
-        "the cluster is in a new epoch, but most copies of {} are silent, empty or of different \
+        "the cluster is in a new epoch, but most copies of {} are down, empty or of different \
          histories. Start them with their data, and force again if the status then asks for it",
         left_out.iter().format(", ")
     );
-    println!("The cluster is in a new epoch. Replace the lost nodes before restarting any other.");
+    println!(
+        "The cluster is recovered. It is in a new epoch, so every client gets a full resync. \
+         Replace the lost nodes before restarting any other."
+    );
     Ok(())
 }
 
@@ -257,8 +264,9 @@ async fn save_outlived_rows(remote: &Remote, survey: &Survey, plan: &Plan) -> Re
             )
         })?;
         println!(
-            "partition-{parent} goes on from before partition-{child} left it. Its rows as of then \
-             are saved in {path} on {node}. To serve them, restore a later backup or moment."
+            "partition-{parent} goes on from before partition-{child} left it. Its rows as of \
+             then are saved in {path} on {node}. To serve them, restore a later backup or restore \
+             point."
         );
     }
     Ok(())

@@ -19,7 +19,7 @@ pub async fn adopt(remote: &Remote, file: &Path) -> Result<()> {
     let cluster = remote.visit().await?;
     halyard_peers::adopt_keys(&cluster, name, &former).await?;
     for id in former.iter().map(|key| &key.id) {
-        println!("{id} vouches for {name}'s past events, and is published as an old key.");
+        println!("{id} is now accepted for {name}'s past events, and is published as an old key.");
     }
     Ok(())
 }

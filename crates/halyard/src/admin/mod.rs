@@ -64,8 +64,9 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Show the nodes, the replicas, and whatever is not in order
+    /// Show the nodes, the replicas, and anything that is wrong
     Status {
+        /// Print the status as JSON
         #[arg(long)]
         json: bool,
         /// First wait for everything to be in order, and fail if it is not after this long
@@ -76,9 +77,9 @@ enum Command {
     Page,
     /// Start moving a node's replicas and work to the others
     Drain { node: String },
-    /// Take back a drain
+    /// Cancel a drain
     Undrain { node: String },
-    /// Forget a node that has stopped and holds no replica
+    /// Remove a node that has been drained and stopped
     Remove { node: String },
     /// Split partitions in two, which the cluster also does by itself as it grows
     Split(split::Args),
@@ -102,23 +103,23 @@ enum Command {
     /// Add, list and remove bridges and other application services
     #[command(subcommand)]
     Bridges(bridges::Command),
-    /// End an upgrade: let the nodes use their new format. The release before cannot run afterwards
+    /// End an upgrade, and let the nodes use the new data format. You cannot go back to the old release afterwards
     Finalize,
     #[cfg(next_release)]
     Census,
     /// Change the cluster's secret, and with it the admin password, while the cluster serves
     #[command(subcommand)]
     Secret(secret::Command),
-    /// Move in from the Synapse that has this name, with its accounts, rooms and files. Safe to run again
+    /// Import the accounts, rooms and files of a Synapse with the same server name. Safe to run again
     ImportSynapse(synapse::Args),
-    /// Accept the past events of the homeserver that had this name before
+    /// Accept the signing keys of the homeserver that had this name before, and so its past events
     AdoptKeys {
-        /// What it gave at /_matrix/key/v2/server
+        /// A file with that server's answer to /_matrix/key/v2/server
         file: PathBuf,
     },
-    /// Copy a running cluster's data, as of one position, into a new folder
+    /// Write a consistent backup of a running cluster into a new folder
     Backup { folder: PathBuf },
-    /// Check that a backup or the archive is whole; this needs no cluster
+    /// Check that a backup or the archive is intact. This needs no cluster
     Verify(backup::Choice),
     /// Fill the empty data directories of a stopped cluster from a backup or the archive
     Restore {
@@ -127,21 +128,21 @@ enum Command {
         #[command(flatten)]
         purpose: backup::Purpose,
     },
-    /// After a restore, give out free names again. First give lost accounts back to their owners
+    /// After a restore, allow new accounts again. First give lost accounts back to their owners
     ReopenNames,
-    /// Make this cluster the server, if it is a rehearsal. Stop any other first
+    /// Turn a rehearsal into the real server. Stop the old cluster first
     TakeOver,
-    /// Go on with what the archive's folder or bucket holds now, even if that is nothing
+    /// Resume archiving to a folder or bucket whose earlier contents are gone for good
     AcceptArchive,
-    /// Say that the data directories of stopped nodes have returned to a snapshot
+    /// Tell stopped nodes that their disks were put back to a snapshot
     RolledBack,
-    /// Say why the data directories of stopped nodes are to start at new addresses
+    /// Tell stopped nodes with new addresses whether they have moved or are a test copy
     NewAddress { purpose: Purpose },
-    /// After a power cut, go on without a dead store. Only if no disk has returned to a snapshot
+    /// After a power cut, go on without a dead store. Use it only if no disk was put back to a snapshot or a copy
     NoDiskWentBack,
-    /// Go on without nodes or history that are gone for good. Says what that risks
+    /// Go on without nodes or data that are gone for good. Without its flag, it only says what is at risk
     ForceRecovery {
-        /// Go ahead, although acknowledged writes may be lost and every client is reset
+        /// Go ahead, although acknowledged writes may be lost and every client gets a full resync
         #[arg(long)]
         accept_lost_writes: bool,
     },
@@ -155,7 +156,10 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
 
 fn open_media(configs: &[Config]) -> Result<&'static Media> {
     let worker = configs.iter().find(|config| config.node.client_listen.is_some());
-    worker.context("this needs the store for media, so give a sync node's file")?.media.open()
+    worker
+        .context("this needs the media store, so give a sync node's configuration file")?
+        .media
+        .open()
 }
 
 /// One line for each. A reader such as `head` may stop early.
@@ -215,7 +219,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
                     return Err(error);
                 }
             }
-            println!("{node} is no longer in the cluster's map.");
+            println!("{node} is no longer in the cluster.");
         }
         Command::Split(args) => split::run(&remote()?, args).await?,
         Command::Accounts(command) => accounts::run(&remote()?, media, command).await?,
@@ -243,7 +247,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::ReopenNames => closed_names::reopen(&remote()?).await?,
         Command::TakeOver => {
             remote()?.visit().await?.decide(Decision::TakeOver).await?;
-            println!("This cluster is now the server.");
+            println!("This cluster is now the real server.");
         }
         Command::AcceptArchive => {
             remote()?.visit().await?.decide(Decision::AcceptArchive).await?;

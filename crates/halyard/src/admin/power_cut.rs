@@ -24,7 +24,8 @@ pub async fn run(remote: &Remote) -> Result<()> {
         sleep(ASK_INTERVAL).await;
     }
     println!(
-        "Each partition that has most of its copies now goes on. No client is reset.\n\
+        "Each partition that has a majority of its replicas now serves again. No client needs a \
+         full resync.\n\
          `halyard admin status` shows what still waits."
     );
     Ok(())

@@ -16,7 +16,7 @@ pub struct Args {
     /// Only in this room. It can be repeated
     #[arg(long)]
     room: Vec<OwnedRoomOrAliasId>,
-    /// A moderator of ours, who sends the redactions wherever the user cannot
+    /// A local moderator, who sends the redactions wherever the user cannot
     #[arg(long = "as", value_name = "NAME")]
     moderator: Option<String>,
     /// Everyone in the rooms can read it
@@ -58,7 +58,8 @@ pub async fn run(remote: &Remote, args: Args) -> Result<()> {
         .for_each(|(event, cause)| eprintln!("{event:?} stays. {}", cause.escape_debug()));
     ensure!(
         failed == 0,
-        "{failed} events stay. With --as, name a member who may redact in their rooms"
+        "{failed} events could not be redacted. With --as, name a member who may redact in their \
+         rooms"
     );
     Ok(())
 }

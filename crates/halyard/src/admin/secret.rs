@@ -60,7 +60,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 "there is no old secret. Begin with `halyard admin secret add`"
             );
             log_out_imported(remote, &key, |_| true).await?;
-            println!("No token follows from an old secret in {}.", path.display());
+            println!("No access token is derived from an old secret in {}.", path.display());
             return Ok(());
         }
     };
@@ -92,7 +92,8 @@ async fn log_out_imported(
                 .write(Revoke { user: user.clone(), session: SessionOf::Token { hash } })
                 .await?;
             println!(
-                "{device} of {user} is logged out, since its token followed from an old secret."
+                "{device} of {user} is logged out, because its token was derived from an old \
+                 secret."
             );
             Ok(())
         });

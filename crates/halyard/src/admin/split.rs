@@ -15,11 +15,11 @@ pub struct Args {
     /// As the status names it, such as partition-3
     #[arg(value_parser = partition)]
     partition: Option<PartitionId>,
-    /// Split those with the most owners until there are this many
+    /// Split the partitions with the largest share of rooms and users, until there are this many
     #[arg(long, value_name = "PARTITIONS")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=ClusterMap::PARTITIONS_MAX.into()))]
     to: Option<u16>,
-    /// Take back the splits that have not begun
+    /// Cancel the splits that have not begun
     #[arg(long)]
     cancel: bool,
 }
@@ -63,7 +63,8 @@ pub fn pending(map: &ClusterMap) -> Option<String> {
     let first = match map.splitting() {
         Some(_) => format!("partition-{next} is being split"),
         None => format!(
-            "partition-{next} is to be split, once its copies are well, disks have room and all have leaders"
+            "partition-{next} is to be split, once its replicas are ready, the disks have room \
+             and every partition has a leader"
         ),
     };
     let rest = (!later.is_empty()).then(|| format!("{} more will follow", later.len()));

@@ -161,8 +161,8 @@ async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) 
     if !running.is_empty() {
         writeln!(
             out,
-            "\nRunning, but out of reach or without the copy that is waited for: {running}. If that is \
-             on an old or empty disk, stop it and give it its newest one."
+            "\nThese nodes run, but cannot be reached or lack the replica that others wait for: \
+             {running}. If one is on an old or empty disk, stop it and give it its newest disk."
         )?;
     }
     let log_leads = report.groups.iter().any(|it| it.name == "log" && it.leader.is_some());
@@ -170,9 +170,9 @@ async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) 
     if log_leads && !is_sure && !report.problems.iter().any(|it| it.starts_with(LOST)) {
         writeln!(
             out,
-            "\nIf the cluster has only lost power, and no disk has returned to a snapshot or a copy, \
-             this goes on without {}, loses nothing and resets no client:\n\n    \
-             {admin} no-disk-went-back",
+            "\nIf the cluster has only lost power, and no disk has returned to a snapshot or a \
+             copy, this command lets it go on without {}. It loses nothing, and no client needs a \
+             full resync:\n\n    {admin} no-disk-went-back",
             awaited.iter().format(" and ")
         )?;
     }
@@ -181,14 +181,15 @@ async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) 
     } else if !survey.is_sealed
         && let Some(why) = force::refusal(remote, survey).await
     {
-        writeln!(out, "\nForcing would be refused: {why:#}.")?;
+        writeln!(out, "\nA forced recovery would be refused: {why:#}.")?;
     } else if !awaited.is_empty() {
         writeln!(
             out,
-            "\nStart {} with its data, which loses nothing. After a whole restart nothing else \
-             can show that the other disks are not snapshots. If it is gone for good, start \
-             every other node and run:\n\n    {admin} force-recovery --accept-lost-writes\n\n\
-             That resets every client, and loses writes if one of the remaining disks is an old copy.",
+            "\nStart {} with its data, which loses nothing. The other nodes need it to confirm \
+             that their own disks are up to date. Only if it is gone for good, start every other \
+             node and run:\n\n    {admin} force-recovery --accept-lost-writes\n\n\
+             That gives every client a full resync, and loses writes if one of the remaining \
+             disks is an old copy.",
             awaited.iter().format(" and ")
         )?;
     }
@@ -245,7 +246,7 @@ impl Report {
         let in_doubt = in_doubt.map(|(name, _)| name).join(", ");
         if problems.is_empty() && !in_doubt.is_empty() {
             problems
-                .push(format!("yet to hear that all partitions agree with the log: {in_doubt}"));
+                .push(format!("still checking that all partitions agree with the log: {in_doubt}"));
         }
         let (epoch, position) = (survey.frontier.epoch.0, survey.frontier.position.0);
         // The map takes a few seconds to show a node as down.
@@ -383,7 +384,7 @@ impl GroupReport {
         } else if self.moving {
             Some("moving".into())
         } else if self.short {
-            Some("short of copies until more of the configured nodes have started".into())
+            Some("short of replicas until more of the configured nodes have started".into())
         } else {
             let is_whole = self.replicas.values().all(|replica| replica.phase == "ready");
             (!is_whole).then(|| "short of a ready replica".into())

@@ -18,7 +18,7 @@ pub struct Args {
     /// Read everything, and list what would come and what would not. This needs no cluster
     #[arg(long, conflicts_with = "last")]
     dry_run: bool,
-    /// Synapse has stopped: bring the rest, compare, and end the move
+    /// Run the last pass, once Synapse has stopped: copy the rest, compare both servers, and end the move
     #[arg(long)]
     last: bool,
     /// End the move although what is listed as damaged stays behind
@@ -51,8 +51,8 @@ pub async fn run(args: Args, configs: impl FnOnce() -> Result<Vec<Config>>) -> R
     print!("{report}");
     ensure!(
         args.accept_damage || !report.has_damage(),
-        "all has come but what is listed as damaged. Mend that and run this again, or give the last \
-         pass --accept-damage"
+        "everything was copied except what is listed as damaged. Repair that and run this again, \
+         or give the last pass --accept-damage"
     );
     match stage {
         Stage::Ahead => println!("Run this again to catch up, or stop Synapse and add --last."),

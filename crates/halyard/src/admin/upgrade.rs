@@ -52,7 +52,7 @@ pub fn pending(survey: &Survey) -> Option<String> {
     Some(match behind.map(|(name, _)| name).join(", ") {
         none if none.is_empty() => format!(
             "Every running node knows format {newest}. `halyard admin finalize` ends the upgrade, \
-             and with it the way back."
+             after which you cannot go back to the old release."
         ),
         behind => format!("An upgrade to format {newest} has yet to reach {behind}."),
     })

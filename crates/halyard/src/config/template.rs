@@ -109,7 +109,7 @@ data_dir = {data_dir}
 # Both files hold 32 random bytes in base64, and are the same on every node.
 secret_file = {secret_file}
 signing_key_file = {signing_key_file}
-# Fixed at the cluster's first start. Choose a few for each store node that you expect to have.
+# How many partitions the cluster begins with. It splits them as it grows, so never change this.
 partitions = {partitions}
 # A node that is down for so long has its replicas rebuilt on others. Only log nodes read this.
 {replace_after}

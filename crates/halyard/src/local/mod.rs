@@ -81,11 +81,11 @@ pub struct UpArgs {
     /// Sync nodes [default: 2, or as many as DIR has]
     #[arg(long, value_name = "N")]
     sync: Option<usize>,
-    /// Deal the nodes of each role that have no zone to so many: a, b, c and so on [default: to
-    /// those that DIR has]
+    /// Spread the nodes that have no zone over this many zones, named a, b, c and so on [default:
+    /// the zones that DIR has]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=26))]
     zones: Option<u8>,
-    /// Leave a node that died down
+    /// Do not restart a node that has died
     #[arg(long)]
     no_restart: bool,
 }

@@ -45,7 +45,8 @@ async fn the_room_page_says_why_a_client_thinks_that_bob_is_here() -> Result<()>
     let (status, page) =
         ask(&stage, &[("room", &stage.room), ("user", BOB), ("since", since)]).await?;
     assert_eq!(status, 200);
-    for words in ["3 tips", "is <b>none</b>", "it was <b>join</b>", "removed by resolution"] {
+    for words in ["3 extremities", "is <b>none</b>", "it was <b>join</b>", "removed by resolution"]
+    {
         assert!(page.contains(words), "no {words} in {page}");
     }
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script") && !page.contains("<img"));

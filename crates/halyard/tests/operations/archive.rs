@@ -429,12 +429,12 @@ async fn a_base_goes_on_after_a_restart() -> Result<()> {
     site.environment.insert("HALYARD__ARCHIVE__FOLDER", folder);
     site.environment.insert("FAILPOINTS", "archive.end_of_base=return".into());
     site.start(&ONE)?;
-    site.until("status", "its base: a test refuses it").await?;
+    site.until("status", "its full copy: a test refuses it").await?;
     let inodes = |site: &Site| -> BTreeMap<_, _> {
         let parts = files_of(site, "bases/").into_iter().filter(|it| it.extension().is_some());
         parts.filter_map(|part| Some((part.clone(), part.metadata().ok()?.ino()))).collect()
     };
-    assert_refused(site.admin("verify --archive").await, "no whole moment yet");
+    assert_refused(site.admin("verify --archive").await, "no complete restore point yet");
     site.kill(&ONE).await?;
     let begun = inodes(&site);
     site.environment.remove("FAILPOINTS");
@@ -500,7 +500,7 @@ async fn the_archive_is_encrypted_and_opens_after_a_change_of_secret() -> Result
         output(&mut command, "").await
     };
     assert_refused(verify(other.config(ONE[0])).await, "another cluster.key");
-    assert!(verify(site.path("absent")).await?.contains("is whole"));
+    assert!(verify(site.path("absent")).await?.contains("is intact"));
     site.kill(&ONE).await?;
     files_of(&site, "slices/").iter().try_for_each(fs::remove_file)?;
     assert_refused(verify(site.path("absent")).await, "is not in");

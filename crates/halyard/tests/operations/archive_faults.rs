@@ -62,7 +62,10 @@ async fn a_damaged_label_claim_and_last_cut_stop_neither_a_restore_nor_the_archi
         fs::write(path, "damaged")?;
     }
     assert!(site.admin(&format!("verify --archive --at {moment}")).await?.contains("halyard.test"));
-    assert_refused(site.admin("verify --archive").await, "is damaged. For the moment before it");
+    assert_refused(
+        site.admin("verify --archive").await,
+        "is damaged. For the restore point before it",
+    );
     site.start(&ONE)?;
     assert_restores_all(&mut site, &mut load).await
 }
@@ -79,7 +82,7 @@ async fn the_latest_moment_is_refused_while_it_is_of_a_history_that_was_given_up
     site.admin(&format!("restore --archive --at {moment} --take-over")).await?;
     site.environment.insert("FAILPOINTS", "archive.end_of_base=return".into());
     site.start(&ONE)?;
-    site.until("status", "its base: a test refuses it").await?;
+    site.until("status", "its full copy: a test refuses it").await?;
     assert_refused(site.admin("verify --archive").await, "what was given up");
     Ok(())
 }

@@ -184,7 +184,7 @@ async fn a_backup_that_is_damaged_foreign_or_of_an_unknown_version_is_refused() 
     let mut site = Site::of(&["node-1"]).await?;
     site.admin("backup backup").await?;
     assert_refused(site.admin("backup backup").await, "is not empty");
-    assert!(site.admin("verify backup").await?.contains("is whole"));
+    assert!(site.admin("verify backup").await?.contains("is intact"));
     site.kill(&["node-1"]).await?;
     fs::remove_dir_all(site.path("data"))?;
 

@@ -118,7 +118,7 @@ async fn one_machine_that_grows_to_three_is_in_order_only_with_three_copies() ->
     site.start(&["node-1"])?;
     site.until("status", "Not in order:\n- store-2 has not joined").await?;
     site.until("accounts registration-token", "").await?;
-    assert_refused(status("2").await, "short of copies");
+    assert_refused(status("2").await, "short of replicas");
 
     site.start(&STORES[1..])?;
     let grown: Value = serde_json::from_str(&status("180").await?)?;

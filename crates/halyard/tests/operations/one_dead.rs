@@ -131,7 +131,7 @@ async fn the_operators_word_ends_one_power_cut_with_a_dead_store_and_resets_nobo
         site.start(&WITH_STORES[1..])?;
         until_only_partitions_wait(&site, STORES[0]).await?;
         site.until("status", "no-disk-went-back").await?;
-        site.until("no-disk-went-back", "No client is reset").await?;
+        site.until("no-disk-went-back", "No client needs a full resync").await?;
         load.step().await?;
         site.kill(&WITH_STORES[1..]).await?;
     }
@@ -290,7 +290,7 @@ async fn nor_does_one_of_which_no_copy_is_up_even_in_a_new_epoch_or_after_a_spli
             site.admin("split partition-0").await?;
             site.settle().await?;
             let log = || fs::read_to_string(site.path("log"));
-            for seed in (0..5).map(|nth| format!("roster partition={nth}")) {
+            for seed in (0..5).map(|nth| format!("list of members partition={nth}")) {
                 eventually(&seed, async || Ok(log()?.contains(&seed))).await?;
             }
         }

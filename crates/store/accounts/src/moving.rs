@@ -38,7 +38,7 @@ pub fn register(builder: &mut Builder) {
         if !txn.has_moved_in() {
             if ACCOUNTS.contains(txn, &user) {
                 return Err(Error::forbidden(
-                    "the name has an account here that no import brought",
+                    "the name has an account here that did not come from Synapse",
                 ));
             }
             devices::list(txn, &user, Vec::new());

@@ -32,7 +32,7 @@ async fn watch(cluster: Cluster, WatchUpgrade(upgrade): WatchUpgrade) -> Result<
     loop {
         let map = cluster.map();
         let other = map.owner_among(Role::Sync, upgrade.new.as_str()).map(|(_, node)| node);
-        let mut reply = Err(Error::unavailable("no worker answers"));
+        let mut reply = Err(Error::unavailable("no sync node answers"));
         for node in map.nodes.get(&upgrade.worker).into_iter().chain(other) {
             let call = cluster.network().call(&node.address, SettleUpgrade(upgrade.clone()));
             if let Ok(Ok(answered)) = timeout(WORKER_WAIT, call).await {

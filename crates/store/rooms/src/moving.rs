@@ -35,7 +35,7 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
     let room = <&RoomId>::try_from(room).map_err(Error::invalid_param)?;
     let mut turn = Turn::new(server, txn, room);
     if turn.head().map(|head| head.last_event().into()) != turn.txn.note(LAST_EVENT) {
-        return Err(Error::forbidden("the room has events here that no import brought"));
+        return Err(Error::forbidden("the room has events here that did not come from Synapse"));
     }
     let room = room.to_owned();
     match step {

@@ -155,7 +155,8 @@ impl Cut {
             report.damaged(id, format!("it has {held} of Synapse's {events} events"));
         } else if !is_same && resolved_anew > 0 {
             report.changed(format!(
-                "{id}: its tips resolve to another state here, in {resolved_anew} keys"
+                "{id}: its forward extremities resolve to another state here, in {resolved_anew} \
+                 keys"
             ));
         } else if !is_same {
             report.damaged(id, "its state differs from Synapse's");

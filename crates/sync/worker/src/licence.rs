@@ -48,7 +48,7 @@ impl Worker {
             if let Some(asked) = cluster.licence().and_then(tick)
                 && let Err(error) = cluster.limit_licence(asked).await
             {
-                tracing::debug!(%error, "cannot change the licence's scope yet");
+                tracing::debug!(%error, "cannot change the shards of this node's send lease yet");
             }
         }
     }

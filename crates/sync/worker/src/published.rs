@@ -159,7 +159,7 @@ impl Published {
             }
         };
         let reached = Box::pin(timeout(CATCH_UP_LIMIT, reaching)).await;
-        reached.map_err(|_| Error::unavailable("this worker is behind the log"))
+        reached.map_err(|_| Error::unavailable("this sync node is behind the log"))
     }
 
     /// Asks for `ticket` to be passed soon, with nobody waiting for it.

@@ -178,7 +178,7 @@ class Story:
                     return True
             raise BrokenError(f"the status still asks for forcing after: {said}")
         advice = await self.site.must("status")
-        if "new epoch" in said or "seal" in said or "run it again" in advice:
+        if "new epoch" in said or "pause" in said or "run it again" in advice:
             raise BrokenError(f"forcing began and did not finish: {said}")
         if "would be refused" not in advice and (await self.site.admin(FORCE[0]))[1] == said:
             raise BrokenError(f"the status does not say that forcing is refused: {said}")

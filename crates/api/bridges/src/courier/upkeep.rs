@@ -108,7 +108,9 @@ impl Courier<'_> {
                 let began = Instant::now();
                 match self.thin(&log, partition, end).await {
                     Ok(()) => worked += began.elapsed(),
-                    Err(error) => tracing::debug!(%error, "cannot thin a bridge's queue yet"),
+                    Err(error) => {
+                        tracing::debug!(%error, "cannot drop outdated entries from a bridge's queue yet")
+                    }
                 }
             }
             pause = THIN_AT_MOST_EVERY.max(worked * THINNING_RESTS);

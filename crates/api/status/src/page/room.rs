@@ -22,14 +22,14 @@ pub fn show(question: &Question, findings: &Findings) -> Markup {
     html! {
         h2 { "Room " code { (question.room) } }
         p {
-            "Current state is the resolution of " b { (tips) @if tips == 1 { " tip" } @else { " tips" } }
-            ". Clients are told the deltas, in the order of their positions."
+            "Current state is the resolution of " b { (tips) @if tips == 1 { " extremity" } @else { " extremities" } }
+            ". Clients are sent each change of state, in the order of the log."
             @if let Some(since) = findings.since {
                 " This client has been told up to position " b { (since) } "; later rows are shaded."
             }
         }
         @if let Some(member) = &findings.member { (page.member(member)) }
-        h2 { "Events and deltas, newest first" }
+        h2 { "Events and changes of state, newest first" }
         (page.graph())
     }
 }
@@ -49,8 +49,8 @@ impl Page<'_> {
                     @let then = member.membership_at(since);
                     " At this client's token it was " b { (word(then)) }
                     @if then == now {
-                        " too, so a client that shows otherwise has not applied a delta. One that \
-                         does not ask for " code { "state_after" } " can misread a forked room."
+                        " too, so a client that shows otherwise has not applied a change. One \
+                         that does not ask for " code { "state_after" } " can misread a forked room."
                     } @else {
                         ": the client has not yet synced the change."
                     }
@@ -77,7 +77,7 @@ impl Page<'_> {
         let mut unplaced: Vec<_> = deltas.keys().rev().copied().collect();
         html! {
             table #graph {
-                tr { th { "Graph" } th { "Event" } th { "Position" } th { "Deltas of that commit" } }
+                tr { th { "Graph" } th { "Event" } th { "Position" } th { "Changes of state" } }
                 @for (event, row) in events.iter().zip(&rows) {
                     @let position = positions.get(&event.id).copied();
                     tr.untold[position.is_some_and(|at| self.is_untold(at))]
@@ -99,7 +99,7 @@ impl Page<'_> {
             }
             p.note {
                 "Follow an event's id to see the graph around it. A dotted line leads to a parent \
-                 that is not drawn. Tips older than this stretch come last."
+                 that is not drawn. Extremities that are older than these events come last."
             }
         }
     }
@@ -114,7 +114,7 @@ impl Page<'_> {
             span.note { "from " (event.sender) } " "
             @match &event.standing {
                 Standing::Accepted => {}
-                Standing::Tip => span.tag.good { "tip" }
+                Standing::Tip => span.tag.good { "extremity" }
                 Standing::SoftFailed => span.tag.warn { "soft-failed" }
                 Standing::Unchecked => span.tag.warn { "waits for a key" }
                 Standing::Outlier => span.tag.plain { "outlier" }

@@ -23,9 +23,9 @@ const SCRATCH_FOLDER: &str = "later";
 /// The same for the restored partition that owns the registry of bridges, on a node that does not hold it.
 const REGISTRY_FOLDER: &str = "registry";
 
-pub const UNREADABLE: &str = "cannot read what the archive has of later times, so the restore would \
-    undo later logouts and takedowns. Mend the archive and run it again. To go back without them, \
-    empty the data directories and add --exactly on every node";
+pub const UNREADABLE: &str = "cannot read the archive's later restore points, so the restore would undo later logouts and \
+     takedowns. Repair the archive and run it again. To go back without them, empty the data \
+     directories and add --exactly on every node";
 
 /// Every partition has a copy of the registry of bridges, so every store works out what that becomes.
 pub fn partitions_read(source: &Source, held: &[PartitionId]) -> BTreeSet<PartitionId> {
@@ -86,7 +86,7 @@ pub async fn amend(
         if !is_whole.context(UNREADABLE)? {
             println!(
                 "Some later logouts and takedowns may be undone, since the cluster stopped before \
-                 the archive had a moment of every partition."
+                 the archive had a restore point with every partition."
             );
         }
         for id in &held {
@@ -105,11 +105,16 @@ pub async fn amend(
 fn print(node: &str, Report { counts, closed }: &Report) {
     closed.borrow().iter().for_each(|line| println!("{line}"));
     if let Some(count @ 1..) = counts.borrow_mut().remove(UNREDACTED) {
-        println!("{count} events that a later `redact` may have taken stay whole. Repeat it.");
+        println!(
+            "{count} events that a later `redact` may have removed are back. Repeat that command."
+        );
     }
     let kept = counts.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
     if !kept.is_empty() {
-        println!("{node} keeps these from later on: {kept}. --exactly keeps none.");
+        println!(
+            "{node} keeps these changes from after the restore point: {kept}. With --exactly it \
+             would keep none."
+        );
     }
 }
 

@@ -13,10 +13,10 @@ pub struct Choice {
     /// A folder that `backup` wrote. With --archive, an archive's folder in place of the configured one
     #[arg(required_unless_present = "archive")]
     folder: Option<PathBuf>,
-    /// Read the archive, as of its latest moment
+    /// Read the archive's latest restore point
     #[arg(long)]
     archive: bool,
-    /// Take its last moment up to this one, such as 2027-01-08T13:05:00Z or "2027-01-08 14:05:00+01:00"
+    /// Take the last restore point up to this time, such as 2027-01-08T13:05:00Z or "2027-01-08 14:05:00+01:00"
     #[arg(long, value_name = "TIME", requires = "archive", value_parser = parse_time)]
     at: Option<u64>,
 }

@@ -29,7 +29,10 @@ async fn of_archive(remote: &Remote, survey: &Survey, leader: &str) -> Vec<Strin
         Err(_) => return vec![format!("{leader} leads the log, and does not run the archive")],
         Ok(None) => return vec!["the archive is starting".into()],
     };
-    let cause = condition.trouble.as_deref().unwrap_or("bases or entries are being written");
+    let cause = condition
+        .trouble
+        .as_deref()
+        .unwrap_or("its first copies or recent changes are still being written");
     let lag = match condition.lag() {
         None => Some(format!("the archive cannot be restored yet ({cause})")),
         Some(lag) if lag > PROMISED => {

@@ -6,10 +6,10 @@ use crate::config::Config;
 
 #[derive(clap::Args)]
 pub struct Purpose {
-    /// Make it the server wherever it runs. The old cluster must be gone
+    /// Start as the real server, even at new addresses. The old cluster must be stopped
     #[arg(long)]
     take_over: bool,
-    /// Keep it from acting as the server, even at the old cluster's addresses
+    /// Start as a rehearsal that contacts no other server, even at the old cluster's addresses
     #[arg(long, conflicts_with = "take_over")]
     rehearsal: bool,
     /// Also undo the later logouts, passwords, new accounts and takedowns that the archive knows of

@@ -133,7 +133,7 @@ impl Source {
                 moment.verify_checksums().await?;
             }
         }
-        println!("{self} is whole.");
+        println!("{self} is intact.");
         Ok(())
     }
 
@@ -241,7 +241,7 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
             amend(config, &disk, &held, source, sequel.as_ref()).await
         };
         fill.await.with_context(|| format!("cannot restore {name}"))?;
-        println!("{name} has {} of the groups.", held.len() + usize::from(has_log));
+        println!("{name} now holds {} replicas.", held.len() + usize::from(has_log));
     }
     for dir in dirs() {
         fs::rename(dir.join(UNFINISHED_FILE), dir.join(FINISHED_FILE))?;
@@ -250,13 +250,14 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     }
     println!("{source} is restored. Start the cluster once every log and store node has it.");
     println!(
-        "Nobody gets a new account until `halyard admin reopen-names`, since a free name may be a \
-         lost account's. First give those back with `halyard admin accounts create --lost`."
+        "Nobody gets a new account until you run `halyard admin reopen-names`, because a free \
+         name may belong to a lost account. First give those accounts back with `halyard admin \
+         accounts create --lost`."
     );
     if standing == Standing::Rehearsal {
         println!(
             "It starts as a rehearsal, which reaches no other server and writes no archive. To \
-             make it the server, run `halyard admin take-over` once it has started."
+             make it the real server, run `halyard admin take-over` once it has started."
         );
     }
     Ok(())
@@ -308,8 +309,8 @@ fn check(config: &Config, source: &Source, name: &str) -> Result<()> {
     if let Some(begun) = marks.into_iter().flatten().next() {
         ensure!(
             begun == name,
-            "{} is not empty: it holds a restore of another backup or moment. Give the same one \
-             to go on with that, or empty the directory",
+            "{} is not empty: it holds a restore of another backup or restore point. Give the \
+             same one to go on with that, or empty the directory",
             dir.display()
         );
         return Ok(());

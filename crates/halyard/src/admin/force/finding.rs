@@ -92,16 +92,17 @@ impl<'a> Finder<'a> {
         if let Some(found) = found.as_ref().filter(|found| found.is_empty && has_all(found)) {
             ensure!(
                 found.with_set_aside.is_empty(),
-                "all copies of {group} are empty, and forcing cannot make up a majority while the \
-                 databases that are set aside on {} may hold it. Restore a backup, or move their \
-                 set-aside-N folders away and restart them",
+                "all copies of {group} are empty, and a forced recovery cannot make up a majority \
+                 while the databases that are set aside on {} may hold it. Restore a backup, or \
+                 move their set-aside-N folders away and restart them",
                 found.with_set_aside.join(", ")
             );
         }
         found.filter(|found| !found.is_unfounded || has_all(found)).with_context(|| {
             format!(
-                "most copies of {group} ({}) are silent, empty or of different histories, and \
-                 forcing cannot make up a majority. Start them with their data, or restore a backup",
+                "most copies of {group} ({}) are down, empty or of different histories, and a \
+                 forced recovery cannot make up a majority. Start them with their data, or \
+                 restore a backup",
                 placed.iter().format(", ")
             )
         })

@@ -229,7 +229,7 @@ impl<B: Backend> Poll<'_, B> {
     ) -> Result<Option<Outcome>> {
         let backend = &self.shared.backend;
         if backend.is_stalled() || self.must_answer && backend.is_silent() {
-            return Err(Error::unavailable("this worker is out of touch with the log"));
+            return Err(Error::unavailable("this sync node is out of touch with the log"));
         }
         if self.must_answer || since.position().is_none() {
             return Ok(None);

@@ -78,7 +78,7 @@ impl<B: Backend> Standby<B> {
             if !failed.contains(source)
                 && let Err(error) = self.fill(source, &shards).await
             {
-                tracing::debug!(%error, source, "cannot copy from another worker");
+                tracing::debug!(%error, source, "cannot copy users from another sync node");
                 failed.insert(source);
             }
             if is_cold && Instant::now() >= ends {
@@ -208,7 +208,7 @@ impl<B: Backend> Standby<B> {
 
     async fn ask(&self, source: &str, asked: CopyShards) -> Result<Copies> {
         let reply = timeout(SOURCE_PATIENCE, self.shared.backend.copy_shards(source, asked)).await;
-        reply.map_err(|_| Error::unavailable("the worker is silent"))?
+        reply.map_err(|_| Error::unavailable("the sync node does not answer"))?
     }
 
     fn report(&mut self, shard: Shard, is_warm: bool) {

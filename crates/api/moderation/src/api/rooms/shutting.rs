@@ -90,8 +90,8 @@ pub async fn shut_and_wait(call: Call) -> Answer {
         sleep(ALIASES_GONE_WITHIN / 100).await;
     }
     Err(Error::unavailable(
-        "The room is shut, but a partition that may hold its aliases does not answer. They go once it \
-         is back",
+        "The room is shut down, but a partition that may hold its aliases does not answer. They \
+         will be deleted once it is back",
     ))
 }
 
