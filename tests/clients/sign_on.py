@@ -48,22 +48,14 @@ def start_slapd(running: ExitStack, folder: Path, pem: Path, people: list[str]) 
 
 class Site(Halyard):
     def __init__(self, running: ExitStack, folder: Path, lifetime_s: int) -> None:
-        super().__init__("home.test")
-        self.folder, provider, app = folder, Port(), Port()
-        self.url, self.app = f"https://{self.address}", f"{app.url}/app"
-        authority, trusted, pem = trustme.CA(), folder / "ca.pem", folder / "tls.pem"
-        authority.cert_pem.write_to_path(trusted)
-        certificate = authority.issue_cert("127.0.0.1", "localhost")
-        certificate.private_key_and_cert_chain_pem.write_to_path(pem)
-        self.trusting = ["env", f"SSL_CERT_FILE={trusted}"]
-        running.enter_context(patch.dict(POOL.connection_pool_kw, ca_certs=str(trusted)))
-        # Another host than ours, so that the browser treats it as another site.
-        issuer = f"https://localhost:{provider.number}"
+        self.prepare(running, folder)
         settings = "".join(re.findall(r"```toml\n(.*?)```", GUIDE, re.DOTALL))
         for typed, ours in {
             "https://matrix.example.org": self.url,
-            "https://id.example.org": issuer,
-            "ldaps://ldap.example.org": start_slapd(running, folder / "ldap", pem, ["lea", "twin"]),
+            "https://id.example.org": self.issuer,
+            "ldaps://ldap.example.org": start_slapd(
+                running, folder / "ldap", self.pem, ["lea", "twin"]
+            ),
             "/etc/halyard": str(folder),
             "_s = 3600": f"_s = {lifetime_s}",
             "[clients]": "[clients]\nopen_registration = true\nrate_limits = false",
@@ -74,10 +66,28 @@ class Site(Halyard):
         self.settings = f'server_name = "{self.name}"\npartitions = 4\n{settings}'
         self.workers = [Node(f"sync-{nth}", ["sync"], self.trusting) for nth in range(3)]
         self.nodes = [*self.workers, Node("data", ["log", "store"])]
-        self.processes = start_planned(running, self.binary, folder, self.nodes, self.settings)
+        self.launch(running)
+
+    def prepare(self, running: ExitStack, folder: Path) -> None:
+        super().__init__("home.test")
+        self.folder, provider, app = folder, Port(), Port()
+        self.url, self.app = f"https://{self.address}", f"{app.url}/app"
+        authority, trusted, pem = trustme.CA(), folder / "ca.pem", folder / "tls.pem"
+        authority.cert_pem.write_to_path(trusted)
+        certificate = authority.issue_cert("127.0.0.1", "localhost")
+        certificate.private_key_and_cert_chain_pem.write_to_path(pem)
+        self.trusting = ["env", f"SSL_CERT_FILE={trusted}"]
+        running.enter_context(patch.dict(POOL.connection_pool_kw, ca_certs=str(trusted)))
+        # Another host than ours, so that the browser treats it as another site.
+        self.issuer, self.pem = f"https://localhost:{provider.number}", pem
+
+    def launch(self, running: ExitStack) -> None:
+        self.processes = start_planned(running, self.binary, self.folder, self.nodes, self.settings)
         urls = [worker.url for worker in self.workers]
         node, script = HERE / "node_modules/.bin/node", HERE / "drivers/sign-on.js"
-        self.browser = Program(node, script, self.url, issuer, self.app, pem, SECRET, *urls)
+        self.browser = Program(
+            node, script, self.url, self.issuer, self.app, self.pem, SECRET, *urls
+        )
         running.callback(self.browser.stop)
         self.metadata = self.attempt("GET", "/v1/auth_metadata")
 

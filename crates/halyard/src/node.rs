@@ -7,6 +7,7 @@ use halyard_account_api::import::Importer;
 use halyard_archive::standing::{Warden, stores};
 use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
+use halyard_email::Post;
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
 use halyard_log::{Origin, copies::Folder, doubts};
@@ -241,15 +242,18 @@ impl Node {
                     media_folder::prepare(folder, &node.data_dir, &cluster, &feed).await;
                 }
                 let media = config.media.open().context("cannot open the store for media")?;
+                let post = self.open_post(&cluster)?;
                 let (sign_on, site) = halyard_sign_on::open(
                     &config.sign_on,
                     config.clients.public_url.clone().map(String::from),
                     halyard_http::Seal::of(&self.identity),
                     halyard_http::sign_on::lasting_seal(&self.founding_secret),
+                    post,
                 )?;
                 let services = self.start_worker(cluster.clone(), feed, sign_on)?;
                 halyard_sign_on::keep_asking(&services, site.as_ref(), &self.serving_clients);
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
+                let site = site.merge(halyard_email::routes(post).into_part(services.clone()));
                 signing_key::keep_archived(
                     &cluster,
                     &services.feed,
@@ -275,6 +279,16 @@ impl Node {
         self.vitals.cluster.get_or_init(|| cluster.clone());
         tracing::info!(node = node.name, clients = node.client_url(), "started");
         Ok(cluster)
+    }
+
+    fn open_post(&self, cluster: &Cluster) -> Result<Option<&'static Post>> {
+        let Config { server_name, clients, email, .. } = &self.config;
+        let Some((email, url)) = email.as_ref().zip(clients.public_url.clone()) else {
+            return Ok(None);
+        };
+        let password =
+            halyard_sign_on::read_secret("password_file", email.password_file.as_deref())?;
+        Post::open(email, password, server_name, url.into(), cluster, clients.rate_limits).map(Some)
     }
 
     fn start_worker(
@@ -335,6 +349,7 @@ impl Node {
                 trusted_proxies: clients.trusted_proxies,
                 public_url: clients.public_url.map(|url| url.0),
                 calls: self.config.calls.open()?,
+                has_mail_server: self.config.email.is_some(),
             },
         }))
     }

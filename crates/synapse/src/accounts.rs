@@ -1,6 +1,7 @@
 //! Accounts, a batch at a time. Each is cut into named parts, and a part is sent if its digest is new.
 
 mod data;
+mod email;
 mod keys;
 mod sending;
 pub mod sign_on;
@@ -95,7 +96,11 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     pass.for_each(BATCHES_AT_ONCE, batches, |pass, users| copy_batch(pass, users, refused.clone()))
         .await?;
     let refused = std::mem::take(&mut *refused.lock());
-    if pass.is_last { sign_on::copy_links(pass, refused).await } else { Ok(()) }
+    if pass.is_last {
+        email::copy(pass, &refused).await?;
+        sign_on::copy_links(pass, refused).await?;
+    }
+    Ok(())
 }
 
 async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, refused: Refused) -> Result<()> {

@@ -10,6 +10,7 @@ use halyard_model::Error;
 use halyard_protocol::{
     Command,
     accounts::{DeleteAlias, DeleteRegistrationToken},
+    email::{AddressId, RemoveAddress},
     files::FileKey,
     moving::{SetSpelling, Unlink, Unmark},
     purging::SetBlock,
@@ -44,6 +45,7 @@ pub enum Entry {
     /// By its hash.
     RegistrationToken(String),
     Spelling(OwnedUserId),
+    Address(OwnedUserId, AddressId),
 }
 
 pub async fn write<C: Command>(pass: &Arc<Pass>, entries: Vec<(Entry, C)>) -> Result<()> {
@@ -96,6 +98,7 @@ async fn take_back(pass: Arc<Pass>, entry: Entry) -> Result<()> {
         Entry::Alias(alias, room, user) => {
             target.write(DeleteAlias { alias, user, room, moderates: true }).await
         }
+        Entry::Address(user, id) => target.write(RemoveAddress { user, id }).await,
         Entry::Block(room) => target.write(SetBlock { room, block: None }).await,
         Entry::Link(id) => target.steps_for(id.as_ref()).take(Unlink, Vec::new()).await,
         Entry::Mark(file) => target.steps_for(file.as_ref()).take(Unmark, Vec::new()).await,
@@ -115,6 +118,7 @@ impl fmt::Display for Entry {
         match self {
             Self::Alias(alias, ..) => alias.fmt(out),
             Self::Spelling(user) => user.fmt(out),
+            Self::Address(user, _) => write!(out, "an email address of {user}"),
             Self::Block(room) => write!(out, "the block on {room}"),
             Self::Link(_) => out.write_str("a single sign-on identity"),
             Self::Mark(file) => write!(out, "the mark on {}", file.as_ref()),

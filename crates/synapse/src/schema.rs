@@ -13,7 +13,7 @@ const LEFT_BEHIND: [(&str, &str); 13] = [
     ("copies of other servers' files", "remote_media_cache WHERE quarantined_by IS NULL"),
     ("dehydrated devices", "dehydrated_devices"),
     ("delayed events", "delayed_events"),
-    ("email addresses and phone numbers", "user_threepids"),
+    ("phone numbers", "user_threepids WHERE medium <> 'email'"),
     ("exemptions from rate limits", "ratelimit_override"),
     ("expiry times of events", "event_expiry"),
     ("quarantined files", "local_media_repository WHERE quarantined_by IS NOT NULL"),

@@ -5,6 +5,7 @@
 //! the account's partition.
 
 mod account_data;
+pub mod addresses;
 pub mod admin;
 mod aliases;
 mod backup;
@@ -17,6 +18,8 @@ pub mod external;
 pub mod import;
 mod key_claims;
 mod key_queries;
+pub mod mailed;
+mod password_changes;
 mod passwords;
 mod profiles;
 pub mod proofs;
@@ -63,6 +66,7 @@ pub fn routes() -> Routes {
         devices::routes(),
         key_claims::routes(),
         key_queries::routes(),
+        password_changes::routes(),
         profiles::routes(),
         push_rules::routes(),
         refreshing::routes(),

@@ -73,6 +73,8 @@ pub enum Topic<'a> {
     CrossSigningReset(&'a UserId),
     /// Which name a newcomer is to get, after so many that others took first.
     Name(&'a ExternalId, usize),
+    /// Whether the link of this [validation](crate::mailed::Validation) has been confirmed.
+    Mail(u128),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,7 @@ pub enum Decision {
     Allowed(Ticket),
     Denied,
     Named(OwnedUserId),
+    Mailed(crate::mailed::Grant),
 }
 
 impl Topic<'_> {
@@ -89,6 +92,7 @@ impl Topic<'_> {
             Self::Request(user, session) => format!("request {user} {session}"),
             Self::CrossSigningReset(user) => format!("reset {user}"),
             Self::Name(id, lost) => format!("name {} {lost}", id.as_ref()),
+            Self::Mail(validation) => format!("mail {validation}"),
         });
         ReadDecision { shelf: format!("decisions/{}", topic % SHELVES), topic }
     }
@@ -103,9 +107,13 @@ impl Topic<'_> {
         let ReadDecision { shelf, topic } = self.place(services);
         let sealed = services.brief_seal().close(topic.to_le_bytes(), &decision);
         let (now_ts, replaces) = (now_ms(), !matches!(self, Self::UserCode(_) | Self::Name(..)));
-        // A final one must outlast what it answers, also by the clock of another worker.
-        let expires_ts =
-            now_ts + if replaces { TICKET_LIFETIME_MS } else { 4 * DEVICE_CODE_LIFETIME_MS };
+        let expires_ts = now_ts
+            + match self {
+                // A final one must outlast what it answers, also by the clock of another worker.
+                _ if !replaces => 4 * DEVICE_CODE_LIFETIME_MS,
+                Self::Mail(_) => crate::mailed::LIFETIME_MS,
+                _ => TICKET_LIFETIME_MS,
+            };
         services
             .cluster
             .write(LeaveDecision { shelf, topic, sealed, now_ts, expires_ts, replaces })

@@ -1,6 +1,6 @@
-//! Logging in and out, and changing a password.
+//! Logging in and out.
 
-use std::net::IpAddr;
+use std::{net::IpAddr, time::Duration};
 
 use halyard_http::{
     ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Open, Routes, Services, WithToken,
@@ -11,39 +11,38 @@ use halyard_model::{AccessToken, Error, Holder, Life, Result, Session, now_ms};
 use halyard_protocol::{
     accounts::{
         CheckedPassword, DeleteDevices, DescribeAccounts, Devices, Login, ReadCredentials,
-        ReadLife, SetPassword, StartSession, name_in_use,
+        ReadLife, StartSession, name_in_use,
     },
     bridges::StartSessionForBridge,
+    email::Address,
     moving,
     sign_on::RedeemTicket,
 };
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedUserId, UserId,
     api::client::{
-        account::{change_password, whoami},
+        account::whoami,
         session::{get_login_types, login, logout, logout_all},
         uiaa::UserIdentifier,
     },
     serde::JsonObject,
 };
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
+    addresses,
     devices::check_name,
     external, passwords,
     proofs::{Proof, Ticket},
-    reauthentication::require_password,
     refreshing::{ClientTag, Tokens},
 };
 
+/// Longer than the check of any password, so that its time does not show whether an address has an account.
+const ADDRESS_REFUSED_AFTER: Duration = Duration::from_millis(1500);
+
 pub fn routes() -> Routes {
-    Routes::new()
-        .ruma(get_login_types)
-        .ruma(log_in)
-        .ruma(log_out)
-        .ruma(log_out_all)
-        .ruma(whoami)
-        .ruma(change_password)
+    Routes::new().ruma(get_login_types).ruma(log_in).ruma(log_out).ruma(log_out_all).ruma(whoami)
 }
 
 /// A new session, and the access token that only the client will hold.
@@ -97,8 +96,24 @@ pub async fn identified_user(
     services: &Services,
     identifier: &UserIdentifier,
 ) -> Result<Option<OwnedUserId>> {
-    let UserIdentifier::Matrix(identifier) = identifier else { return Ok(None) };
-    named_user(services, &identifier.user).await
+    let Some(name) = name_in(identifier) else { return Ok(None) };
+    match as_address(name) {
+        Some(address) => Ok(addresses::holder(&services.cluster, &address).await?.map(|it| it.0)),
+        None => named_user(services, name).await,
+    }
+}
+
+fn name_in(identifier: &UserIdentifier) -> Option<&String> {
+    match identifier {
+        UserIdentifier::Matrix(identifier) => Some(&identifier.user),
+        UserIdentifier::Email(identifier) => Some(&identifier.address),
+        _ => None,
+    }
+}
+
+/// Many clients have one field for both. No account with a password has an `@` inside its name.
+fn as_address(name: &str) -> Option<Address> {
+    Address::parse(name).ok()
 }
 
 /// From a full id or a localpart. Ours are lower case, however people type them, but for old ones
@@ -173,21 +188,52 @@ pub fn deactivated() -> Error {
     Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated")
 }
 
-/// Checks a name and password as a stranger has typed them.
+/// Checks a name or an email address, and a password, as a stranger has typed them.
 pub async fn prove_by_password(
     services: &Services,
-    address: IpAddr,
+    from: IpAddr,
     name: &str,
     password: &str,
 ) -> Result<Proof> {
-    services.login_limiter.check_address(address)?;
-    let wrong = || Error::forbidden("The user name or password is wrong");
-    let user = named_user(services, name).await?.ok_or_else(wrong)?;
-    services.check_login(&user, address).await?;
-    let checked = check_password(services, &user, password).await?.ok_or_else(wrong)?;
+    services.login_limiter.check_address(from)?;
+    let proof = match as_address(name) {
+        Some(address) => prove_by_address(services, from, &address, password).await?,
+        None => prove_by_name(services, from, name, password).await?,
+    };
+    let proof = proof.ok_or_else(|| Error::forbidden("The user name or password is wrong"))?;
     // Only guesses are paced, since a whole office may log in from one address.
-    services.login_limiter.refund_address(address);
-    Ok(Proof { user, checked })
+    services.login_limiter.refund_address(from);
+    Ok(proof)
+}
+
+async fn prove_by_name(
+    services: &Services,
+    from: IpAddr,
+    name: &str,
+    password: &str,
+) -> Result<Option<Proof>> {
+    let Some(user) = named_user(services, name).await? else { return Ok(None) };
+    services.check_login(&user, from).await?;
+    Ok(check_password(services, &user, password).await?.map(|checked| Proof { user, checked }))
+}
+
+/// An address has its own allowance of guesses. The account's would show whose it is.
+async fn prove_by_address(
+    services: &Services,
+    from: IpAddr,
+    address: &Address,
+    password: &str,
+) -> Result<Option<Proof>> {
+    let refused_at = Instant::now() + ADDRESS_REFUSED_AFTER;
+    let digest = services.brief_seal().digest(address.id().as_ref());
+    let nobody = UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id");
+    services.guess_limiter.check_login(&nobody, from)?;
+    let user = addresses::holder(&services.cluster, address).await?.map_or(nobody, |it| it.0);
+    let checked = check_password(services, &user, password).await?;
+    if checked.is_none() {
+        sleep_until(refused_at).await;
+    }
+    Ok(checked.map(|checked| Proof { user, checked }))
 }
 
 async fn get_login_types(
@@ -235,10 +281,11 @@ async fn log_in(
             warrant_of_bridge(&ctx, &token?, given).await?
         }
         login::v3::LoginInfo::Password(given) => {
-            #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
-            let name = match (&given.identifier, &given.user) {
-                (Some(UserIdentifier::Matrix(identifier)), _) => &identifier.user,
-                (Some(_), _) => return Err(Error::forbidden("Log in with a user name").into()),
+            #[expect(deprecated, reason = "bots and scripts still send `user` or `address`")]
+            let name = match (&given.identifier, given.user.as_ref().or(given.address.as_ref())) {
+                (Some(identifier), _) => name_in(identifier).ok_or_else(|| {
+                    Error::forbidden("Log in with a user name or an email address")
+                })?,
                 (None, Some(name)) => name,
                 (None, None) => return Err(Error::bad_json("The login names no user").into()),
             };
@@ -389,25 +436,4 @@ async fn whoami(
     let mut response = whoami::v3::Response::new(user, false);
     response.device_id = Some(device).filter(|device| *device != "");
     Ok(response)
-}
-
-async fn change_password(
-    ctx: Ctx,
-    Client { user, device, auth_session, body, .. }: Client<change_password::v3::Request>,
-) -> ApiResult<change_password::v3::Response> {
-    let checked = require_password(&ctx, &user, body.auth.as_ref(), auth_session).await;
-    // A client that retries takes a refusal of its old password to mean that the first attempt took effect.
-    if checked.is_err() && body.auth.is_some() {
-        ctx.cluster.enforce_logouts(user.as_str()).await?;
-    }
-    // With a password of its own, the account would outlive its entry at the provider.
-    let checked = Some(checked?).filter(CheckedPassword::has_password);
-    if checked.is_none() {
-        return Err(Error::forbidden("Your password is not kept by this server").into());
-    }
-    let password_hash = passwords::hash(body.new_password).await?;
-    let log_out =
-        if body.logout_devices { Devices::AllBut(device) } else { Devices::These(Vec::new()) };
-    ctx.cluster.write(SetPassword { user, checked, password_hash, log_out }).await?;
-    Ok(change_password::v3::Response::new())
 }

@@ -14,7 +14,7 @@ use std::any::TypeId;
 use halyard_model::{Error, Result, Session};
 use ruma::{
     api::client::{
-        account::{change_password, deactivate, register},
+        account::{add_3pid, change_password, deactivate, register},
         device::{delete_device, delete_devices},
         keys::upload_signing_keys,
     },
@@ -30,7 +30,8 @@ const MOST_REMEMBERED_BYTES: usize = 8 << 10;
 const MOST_READ_BYTES: usize = 64 << 10;
 
 /// Each endpoint that asks for it, the word that its sessions start with, and what it does.
-const ENDPOINTS: [(TypeId, &str, &str); 6] = [
+const ENDPOINTS: [(TypeId, &str, &str); 7] = [
+    (TypeId::of::<add_3pid::v3::Request>(), "email", "add an email address to your account"),
     (TypeId::of::<change_password::v3::Request>(), "password", "change your password"),
     (TypeId::of::<deactivate::v3::Request>(), "deactivate", "close your account for good"),
     (TypeId::of::<delete_device::v3::Request>(), "device", "sign one of your devices out"),

@@ -29,7 +29,8 @@ const ROWS_PER_FETCHED: usize = 2;
 /// What an admin does there, such as a purge, is the server's work.
 const ADMIN_API: &str = "/_synapse/admin/";
 /// Parts of the paths of requests that store nothing, can be made only once, or are an admin's.
-const FREE: [&str; 9] = [
+const FREE: [&str; 10] = [
+    "/account/3pid/delete",
     "/account/deactivate",
     "/delete_devices",
     "/keys/query",

@@ -179,18 +179,21 @@ impl Routes {
         Shortcuts::new(&self.1)
     }
 
+    /// It also answers for every path that nothing serves.
     pub fn into_router(self, ctx: Ctx) -> Router {
-        let unrecognized = |status, message| {
-            move || {
-                let error = Error::refused(status, "M_UNRECOGNIZED", message);
-                ApiError::from(error).into_refusal(Instant::now())
-            }
-        };
-        self.0
-            .fallback(unrecognized(404, "This endpoint is not served"))
-            .method_not_allowed_fallback(unrecognized(405, "This endpoint has no such method"))
-            .with_state(ctx)
+        self.into_part(ctx).fallback(|| unrecognized(404, "This endpoint is not served"))
     }
+
+    /// For merging with another's [router](Self::into_router).
+    pub fn into_part(self, ctx: Ctx) -> Router {
+        let no_such_method = || unrecognized(405, "This endpoint has no such method");
+        self.0.method_not_allowed_fallback(no_such_method).with_state(ctx)
+    }
+}
+
+async fn unrecognized(status: u16, message: &str) -> crate::Refusal {
+    let error = Error::refused(status, "M_UNRECOGNIZED", message);
+    ApiError::from(error).into_refusal(Instant::now()).await
 }
 
 async fn read(ctx: &Ctx, request: Request, limit: usize) -> ApiResult<(Incoming, Charge)> {

@@ -55,6 +55,7 @@ pub struct Settings {
     /// What `/.well-known` gives as this server's address.
     pub public_url: Option<http::Uri>,
     pub calls: crate::calls::Calls,
+    pub has_mail_server: bool,
     /// `None` while links get no previews.
     pub previews: Option<PreviewRanges>,
 }
@@ -73,6 +74,10 @@ impl Settings {
 }
 
 impl Services {
+    pub fn sends_mail(&self) -> bool {
+        self.settings.has_mail_server && self.cluster.format() >= halyard_protocol::email::SINCE
+    }
+
     pub fn is_local(&self, user: &UserId) -> bool {
         user.server_name() == self.server_name
     }

@@ -57,6 +57,7 @@ pub fn routes(media: &'static Media) -> Routes {
         Get "/v1/users/{user}/admin" users::is_admin;
         Put "/v1/users/{user}/admin" users::set_admin;
         Get "/v1/users/{user}/joined_rooms" users::joined_rooms;
+        Get "/v1/threepid/{medium}/users/{address}" users::email::find_holder;
         Post "/v1/reset_password/{user}" users::reset_password;
         Get "/v2/users/{user}/devices" users::devices::list;
         Get "/v2/users/{user}/devices/{device}" users::devices::get;

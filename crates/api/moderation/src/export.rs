@@ -68,6 +68,8 @@ impl Export<'_> {
             let fields = fields.map(|(name, value)| json!({"name": name, "value": value.to_raw()}));
             self.add("profile_fields", fields)?;
         }
+        let addresses = halyard_account_api::addresses::of(cluster, self.user).await?;
+        self.add("email_addresses", addresses.iter().map(|it| &it.address))?;
         let pushers = read(cluster, ListPushers { user: user() }).await?;
         self.add("pushers", pushers.iter().map(|it| it.settings.to_raw()))?;
 

@@ -68,7 +68,7 @@ async fn capabilities(
         "m.room_versions": { "default": halyard_room_api::DEFAULT_VERSION, "available": available },
         "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
         "m.change_password": { "enabled": has_password },
-        "m.3pid_changes": { "enabled": false },
+        "m.3pid_changes": { "enabled": ctx.sends_mail() },
         "m.preview_url": { "enabled": ctx.settings.previews.is_some() },
         "m.profile_fields": { "enabled": true },
     });

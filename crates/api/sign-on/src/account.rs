@@ -1,6 +1,8 @@
 //! The account page, to which OAuth's clients leave whatever needs a password.
 //! <https://spec.matrix.org/v1.18/client-server-api/#oauth-20-account-management>
 
+use std::time::Duration;
+
 use axum::response::Response;
 use halyard_account_api::{hash_password, proofs::Topic};
 use halyard_model::{Error, Result, now_ms};
@@ -10,10 +12,11 @@ use halyard_protocol::accounts::{
 };
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::{
     flow::{Flow, Known, Purpose},
-    page,
+    mail, page,
     visit::{Visit, invalid},
 };
 
@@ -30,6 +33,7 @@ pub const ACTIONS: [&str; 6] = [
     RESET,
 ];
 const LONGEST_NAME_CHARS: usize = 256;
+const ADDRESSES_SOUGHT_FOR: Duration = Duration::from_secs(3);
 
 /// The part that a client has linked to.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,6 +71,12 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
                 .write(SetPassword { user, checked: Some(checked), password_hash, log_out })
                 .await?;
             return Ok(page::last(ctx, "Your password is changed"));
+        }
+        "send-email" | "add-email" | "remove-email" => {
+            return match mail::change(known).await? {
+                mail::Next::Page(page) => Ok(page),
+                mail::Next::Overview(notice) => overview(known, Some(&notice)).await,
+            };
         }
         "close" => {
             let command = Deactivate { user, checked, erases: filled.erase.is_some() };
@@ -130,6 +140,11 @@ async fn overview(known: Known<'_>, notice: Option<&str>) -> Result<Response> {
     let profile = ctx.read(ReadProfile { user: user.clone() }).await?.unwrap_or_default();
     let mut devices = ctx.read(ListDevices { user: user.clone() }).await?;
     devices.sort_by_key(|device| std::cmp::Reverse(device.last_login_ts));
+    // Signing a device out must not wait for the partition of an address.
+    let addresses =
+        timeout(ADDRESSES_SOUGHT_FOR, mail::list(known)).await.ok().and_then(Result::ok);
+    let addresses = addresses
+        .unwrap_or_else(|| page::alert(Some("Your email addresses cannot be read just now")));
     let form = |fields| known.flow.form(known.visit, fields);
     let body = html! {
         p { (page::quoted(user)) }
@@ -141,16 +156,14 @@ async fn overview(known: Known<'_>, notice: Option<&str>) -> Result<Response> {
             }
             button name="act" value="rename" { "Save name" }
         }))
+        (addresses)
         h2 { "Devices" }
         @if devices.is_empty() { p { "No device is signed in." } }
         (form(html! { ul { @for device in &devices { li { (describe(device)) } } } }))
         @if known.proof.checked.has_password() {
             h2 { "New password" }
             (form(html! {
-                (page::password_field("new-password"))
-                p { "This signs out all your devices. Afterwards you can read old encrypted "
-                    "messages only with your recovery key." }
-                label { input type="checkbox" name="keep"; "Keep my devices signed in" }
+                (page::new_password())
                 button name="act" value="password" { "Change password" }
             }))
         }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 
 use crate::{
-    account, code_grant, device_grant, legacy, page, providers,
+    account, code_grant, device_grant, legacy, mail, page, providers,
     visit::{Visit, invalid},
 };
 
@@ -62,6 +62,7 @@ pub struct Filled {
     pub password: String,
     token: String,
     pub device: String,
+    pub email: String,
     pub erase: Option<String>,
     pub keep: Option<String>,
 }
@@ -130,6 +131,8 @@ pub async fn step(visit: Visit) -> Result<Response> {
         (_, "sign-up", _) => {
             (sign_up(ctx, visit.address, name, &filled.password, filled.token.trim()).await, true)
         }
+        (_, "to-forgot", _) => return mail::forgotten(&visit, &flow, None).await,
+        (_, "forgot", _) => return mail::forgotten(&visit, &flow, Some(&filled.email)).await,
         (_, other, _) => return flow.greet(&visit, other == "to-sign-up").await,
     };
     match proof {
@@ -139,7 +142,7 @@ pub async fn step(visit: Visit) -> Result<Response> {
 }
 
 /// A program or a proxy learns only from the status that the same form is worth sending again.
-fn problem(error: Error) -> (StatusCode, String) {
+pub fn problem(error: Error) -> (StatusCode, String) {
     match error {
         Error::Refused { message, .. } => (StatusCode::OK, message),
         Error::Overloaded { .. } => {
@@ -198,7 +201,10 @@ impl Flow {
                 timeout(TOKENS_SOUGHT_FOR, check_registration_possible(ctx)).await,
                 Ok(Err(_))
             );
-        let name = page::field("User name", "name", "username", name);
+        let is_new = matches!(self.who, Who::Newcomer(..)) || signs_up && may_sign_up;
+        let uses_mail = ctx.sends_mail() && !is_new;
+        let label = if uses_mail { "User name or email address" } else { "User name" };
+        let name = page::field(label, "name", "username", name);
         let (title, fields, other_way) = match self.who {
             Who::Newcomer(..) => {
                 let fields =
@@ -227,6 +233,7 @@ impl Flow {
             }
         };
         let other_ways = html! {
+            @if uses_mail { button name="act" value="to-forgot" { "Forgot your password?" } }
             (providers::buttons(visit))
             @if let Some((act, label)) = other_way { button name="act" value=(act) { (label) } }
         };

@@ -19,6 +19,7 @@ mod id_token;
 mod inquiries;
 mod ldap;
 mod legacy;
+mod mail;
 mod oauth;
 mod page;
 mod providers;
@@ -30,13 +31,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::{Router, routing::MethodFilter};
+use halyard_email::{LINK_PATH, Post};
 use halyard_http::{
     Ctx, Seal,
     sign_on::{Directory, SignOn},
 };
 pub use inquiries::keep_asking;
 pub use ldap::PROVIDER_ID as LDAP;
-pub use settings::Settings;
+pub use settings::{Settings, read_secret};
 
 use crate::{
     providers::Provider,
@@ -51,6 +53,7 @@ pub struct Site {
     public_url: String,
     has_oauth: bool,
     providers: Vec<Arc<Provider>>,
+    post: Option<&'static Post>,
 }
 
 /// Reads the secrets. There is no site unless something needs a browser.
@@ -59,12 +62,13 @@ pub fn open(
     public_url: Option<String>,
     seal_of_signing_key: Seal,
     lasting_seal: &'static Seal,
+    post: Option<&'static Post>,
 ) -> Result<(SignOn, Option<Site>)> {
     let is_https = public_url.as_ref().is_some_and(|url| url.starts_with("https:"));
     let has_oauth = settings.oauth.unwrap_or(is_https);
-    let site = (has_oauth || settings.needs_pages()).then(|| {
+    let site = (has_oauth || settings.needs_pages() || post.is_some()).then(|| {
         let public_url = public_url.context("[sign_on] needs `public_url`")?;
-        let mut site = Site { public_url, has_oauth, providers: Vec::new() };
+        let mut site = Site { public_url, has_oauth, providers: Vec::new(), post };
         for provider in &settings.providers {
             let callback = site.url(&format!("callback/{}", provider.id));
             site.providers.push(Provider::open(provider, callback)?.into());
@@ -104,6 +108,10 @@ impl Site {
             };
         }
         serve!(POST "{PREFIX}/step", Browser, flow::step);
+        if site.post.is_some() {
+            serve!(GET "{LINK_PATH}", Browser, mail::open_link);
+            serve!(POST "{LINK_PATH}", Browser, mail::use_link);
+        }
         if site.has_oauth {
             serve!(GET "/_matrix/client/v1/auth_metadata", Program, oauth::metadata);
             serve!(GET "/_matrix/client/unstable/org.matrix.msc2965/auth_metadata", Program, oauth::metadata);

@@ -66,6 +66,16 @@ pub fn password_field(autocomplete: &str) -> Markup {
     }
 }
 
+/// For an account that has devices.
+pub fn new_password() -> Markup {
+    html! {
+        (password_field("new-password"))
+        p { "This signs out all your devices. Afterwards you can read old encrypted "
+            "messages only with your recovery key." }
+        label { input type="checkbox" name="keep"; "Keep my devices signed in" }
+    }
+}
+
 pub fn yes_or_no(yes: &str) -> Markup {
     html! {
         button.main name="act" value="allow" { (yes) }

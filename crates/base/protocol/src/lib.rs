@@ -9,6 +9,7 @@ pub mod backing;
 pub mod bridges;
 pub mod deferred;
 pub mod delayed;
+pub mod email;
 pub mod erased_users;
 pub mod errands;
 pub mod files;

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_account_api::{
-    admin,
+    addresses, admin,
     import::{Imported, ImportedDevice, Importer, MAX_BATCH},
 };
 use halyard_cluster::Cluster;
@@ -23,6 +23,7 @@ use halyard_protocol::{
         DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetAdmin, SetLocked,
         SetSuspended,
     },
+    email::Address,
     sign_on::{ExternalId, Link, ReadLink},
 };
 use itertools::Itertools;
@@ -69,6 +70,12 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Give an account an email address, without a mail to confirm it
+    AddEmail { name: String, address: String },
+    /// Take an email address from an account
+    RemoveEmail { name: String, address: String },
+    /// Print an account's email addresses
+    Emails { name: String },
     /// Let someone at a provider, or in the directory, log in to an account that exists
     Link(Linked),
     /// Take that back, and end all of the account's sessions
@@ -143,6 +150,25 @@ pub async fn run(
             }
             admin::reset_password(&cluster, user.clone(), password()?).await?;
             println!("{user} has a new password, and all of their devices are logged out.");
+            for held in addresses::of(&cluster, &user).await? {
+                println!("Whoever reads the mail of {} can reset it again.", held.address);
+            }
+        }
+        Command::AddEmail { name, address } => {
+            let (user, address) = (remote.local_user(&name)?, Address::parse(&address)?);
+            addresses::add(&cluster, &user, None, address.clone()).await?;
+            println!("{user} has the address {address}.");
+        }
+        Command::RemoveEmail { name, address } => {
+            let (user, address) = (remote.local_user(&name)?, Address::parse(&address)?);
+            halyard_moderation::account(&cluster, &user).await?;
+            addresses::remove(&cluster, &user, &address).await?;
+            println!("{user} does not have the address {address}.");
+        }
+        Command::Emails { name } => {
+            let user =
+                halyard_moderation::account(&cluster, &remote.local_user(&name)?).await?.user;
+            print_lines(addresses::of(&cluster, &user).await?.into_iter().map(|it| it.address))?;
         }
         Command::List { json } => list(&cluster, json).await?,
         Command::Link(Linked { name, provider, subject }) => {

@@ -58,6 +58,7 @@ pub struct Config {
     pub media: Media,
     pub archive: Option<Archive>,
     pub retention: Option<Retention>,
+    pub email: Option<halyard_email::Settings>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -293,7 +294,9 @@ impl Config {
         }
         let checked = config.node.check().and(config.media.check());
         let checked = checked.and(config.archive.iter().try_for_each(Archive::check));
-        let checked = checked.and(config.sign_on.check(config.clients.public_url.is_some()));
+        let has_public_url = config.clients.public_url.is_some();
+        let checked = checked.and(config.sign_on.check(has_public_url));
+        let checked = checked.and(config.email.iter().try_for_each(|it| it.check(has_public_url)));
         let checked =
             checked.and(config.calls.check()).and(config.clients.check(&config.server_name));
         checked.with_context(|| format!("{} has a mistake", path.display()))?;
@@ -306,6 +309,7 @@ impl Config {
             .chain(&mut config.federation.ca_file)
             .chain(config.sign_on.paths_mut())
             .chain(&mut config.calls.turn_secret_file)
+            .chain(config.email.iter_mut().flat_map(|it| &mut it.password_file))
         {
             *path = folder.join(&*path);
         }

@@ -39,6 +39,7 @@ pub struct Plan {
     pub media: Media,
     pub archive: Option<Archive>,
     pub retention: Option<Retention>,
+    pub email: Option<halyard_email::Settings>,
     pub nodes: Vec<Node>,
 }
 
@@ -53,6 +54,7 @@ impl Plan {
             media: Media::default(),
             archive: None,
             retention: None,
+            email: None,
             sign_on: Default::default(),
             calls: Calls::default(),
             nodes: Vec::new(),
@@ -106,6 +108,7 @@ impl Plan {
             media: self.media.clone(),
             archive: self.archive.clone(),
             retention: self.retention,
+            email: self.email.clone(),
             sign_on: self.sign_on.clone(),
             calls: self.calls.clone(),
         }
@@ -150,6 +153,7 @@ impl Plan {
         self.calls.check()?;
         self.clients.check(&self.server_name)?;
         self.sign_on.check(self.clients.public_url.is_some())?;
+        self.email.iter().try_for_each(|it| it.check(self.clients.public_url.is_some()))?;
         self.archive.iter().try_for_each(Archive::check)?;
         let machines = far.iter().filter(|node| node.has(Role::Sync)).map(|it| it.address.0.host());
         ensure!(

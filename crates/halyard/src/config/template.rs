@@ -34,6 +34,12 @@ const CALLS_EXAMPLE: &str = r#"# [calls]
 # turn_secret_file = "/etc/halyard/turn.secret"
 # livekit_service_urls = ["https://rtc.example.org/livekit/jwt"]
 "#;
+const EMAIL_EXAMPLE: &str = r#"# [email]
+# from = "Example Chat <chat@example.org>"
+# host = "smtp.example.org"
+# user = "chat@example.org"
+# password_file = "/etc/halyard/smtp.secret"
+"#;
 const RETENTION_EXAMPLE: &str = "# [retention]
 # default_days = 365
 # min_days = 1
@@ -147,6 +153,8 @@ trusted_proxies = {trusted_proxies}
 # Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
 {NEWCOMERS}
 {sign_on}
+# The mail server through which users confirm addresses and reset passwords.
+{email}
 # The servers that carry calls' media.
 {calls}
 {media}
@@ -201,6 +209,9 @@ notaries = {notaries}
                 true => SIGN_ON_EXAMPLE.into(),
                 false => table(&BTreeMap::from([("sign_on", &self.sign_on)])),
             },
+            email = self.email.as_ref().map_or(EMAIL_EXAMPLE.into(), |email| {
+                table(&BTreeMap::from([("email", email)]))
+            }),
             calls = match self.calls == Default::default() {
                 true => CALLS_EXAMPLE.into(),
                 false => table(&BTreeMap::from([("calls", &self.calls)])),

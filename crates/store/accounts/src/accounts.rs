@@ -168,7 +168,7 @@ pub fn start_session(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
     Ok(())
 }
 
-fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
+pub fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
     require_unchanged(txn, &command.user, command.checked)?;
     let mut account = active(txn, &command.user)?;
     txn.in_order(&["password"])?;
@@ -214,6 +214,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     SIGNING_KEYS.delete(txn, &user);
     crate::profile_fields::replace(txn, &user, Default::default())?;
     oversight::set_flag(txn, &ADMINS, &user, false);
+    crate::email::remove_all(txn, &user);
     delayed::clear(txn, &user);
     txn.enqueue(&LeaveRooms { user });
     Ok(())

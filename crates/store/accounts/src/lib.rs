@@ -23,6 +23,7 @@ mod dehydrated;
 mod delayed;
 mod device_keys;
 mod devices;
+mod email;
 mod erasing;
 mod everyone;
 mod files;
@@ -87,6 +88,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     device_keys::register(builder);
     devices::register(builder);
     passes::register(builder);
+    email::register(builder);
     erasing::register(builder);
     everyone::register(builder);
     last_uses::register(builder);

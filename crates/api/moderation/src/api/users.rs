@@ -1,6 +1,7 @@
 //! Listing, making and changing accounts.
 
 pub mod devices;
+pub mod email;
 
 use futures::future::OptionFuture;
 use halyard_account_api::{
@@ -85,7 +86,9 @@ pub async fn list(call: Call, edition: Edition) -> Answer {
 }
 
 pub async fn get(call: Call) -> Answer {
-    answer(with(describe(&call.account().await?, 1000), "threepids", Some(json!([]))))
+    let account = call.account().await?;
+    let addresses = halyard_account_api::addresses::as_json(call.cluster(), &account.user).await?;
+    answer(with(describe(&account, 1000), "threepids", Some(addresses)))
 }
 
 #[derive(Deserialize)]
@@ -97,7 +100,7 @@ struct Changes {
     admin: Option<bool>,
     locked: Option<bool>,
     deactivated: Option<bool>,
-    threepids: Option<Vec<Value>>,
+    threepids: Option<Vec<email::ThirdPartyId>>,
     external_ids: Option<Vec<Value>>,
     user_type: Option<String>,
 }
@@ -107,14 +110,12 @@ impl Changes {
         let texts = [&self.password, &self.displayname, &self.avatar_url];
         texts.into_iter().flatten().any(|it| !it.is_empty())
             || [self.admin, self.locked].contains(&Some(true))
+            || self.threepids.as_ref().is_some_and(|it| !it.is_empty())
     }
 
     fn check(&self, call: &Call, user: &UserId, is_deactivated: bool) -> Result<()> {
-        let has_any = |list: &Option<Vec<_>>| list.as_ref().is_some_and(|it| !it.is_empty());
-        if has_any(&self.threepids) || has_any(&self.external_ids) || self.user_type.is_some() {
-            return Err(Error::invalid_param(
-                "`threepids`, `external_ids` and `user_type` cannot be set",
-            ));
+        if self.external_ids.as_ref().is_some_and(|it| !it.is_empty()) || self.user_type.is_some() {
+            return Err(Error::invalid_param("`external_ids` and `user_type` cannot be set"));
         }
         if is_deactivated && self.deactivated != Some(true) {
             return Err(Error::invalid_param(
@@ -153,6 +154,7 @@ pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
     let avatar = changes.avatar_url.map(Some).map(checked_profile_field).transpose()?;
     let password_hash =
         OptionFuture::from(changes.password.map(hash_password)).await.transpose()?;
+    let addresses = email::check(&call, &id, changes.threepids).await?;
 
     if found.is_none() {
         if free_user_id(&call.ctx, id.localpart()).await? != id {
@@ -167,6 +169,9 @@ pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
     let fields = [name.map(ProfileField::DisplayName), avatar.map(ProfileField::AvatarUrl)];
     for field in fields.into_iter().flatten() {
         cluster.write(SetProfile { user: user(), field }).await?;
+    }
+    if let Some(addresses) = addresses {
+        email::replace(&call, &id, addresses).await?;
     }
     if let Some(is_admin) = changes.admin {
         cluster.write(SetAdmin { user: user(), is_admin }).await?;

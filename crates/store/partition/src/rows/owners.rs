@@ -46,6 +46,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 RecentReports,
                 ServerPolicy,
                 ExternalIds,
+                EmailHolders,
                 Decisions,
                 ServerKeys,
                 MissedPayloads,

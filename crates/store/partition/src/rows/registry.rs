@@ -226,6 +226,8 @@ pub enum TableNo {
     ReportCount = 767,
     RecentReports = 768,
     ServerPolicy = 769,
+    EmailAddresses = 1620,
+    EmailHolders = 1621,
 
     // store/bridges
     BridgeRegistry = 670,

@@ -29,6 +29,9 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
         (Restored::Right, "links to providers", &[
             ExternalIds, AccountsMadeFor,
         ]),
+        (Restored::Right, "email addresses", &[
+            EmailAddresses, EmailHolders,
+        ]),
         (Restored::Restriction, "locks and suspensions", &[
             Locked, Suspended,
         ]),

@@ -1,0 +1,137 @@
+//! What the link in a mail proves, and how that reaches the client which asked for the mail.
+//!
+//! A link is a sealed [`Grant`], so sending one stores nothing. If a client asked for it, the link also names that
+//! client's [`Validation`]. Confirming the link leaves the grant there, as a [decision](crate::proofs).
+
+use std::net::IpAddr;
+
+use halyard_http::Services;
+use halyard_model::{Epoch, Error, Result, now_ms};
+use halyard_protocol::{
+    accounts::{CheckedPassword, Devices, ReadCredentials, SetPassword},
+    email::{Address, Listing, ResetPassword, spent_link},
+};
+use ruma::OwnedUserId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    addresses, passwords,
+    proofs::{Decision, Topic},
+    sessions::check_password,
+};
+
+pub const LIFETIME_MS: u64 = 60 * 60_000;
+
+/// Someone can read the mail of an address.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Grant {
+    pub leave: Leave,
+    expires_ts: u64,
+    /// A restore may bring back the password that this has replaced, and begins a new epoch.
+    epoch: Epoch,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Leave {
+    ToAdd(Address),
+    ToReset(Reset),
+}
+
+/// It ends with the password that it is to replace, and so works once. It also ends with its address.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Reset {
+    pub user: OwnedUserId,
+    listing: Listing,
+    /// A digest of that password's hash.
+    replaces: u128,
+}
+
+impl Grant {
+    pub fn new(services: &Services, leave: Leave) -> Self {
+        Self { leave, expires_ts: now_ms() + LIFETIME_MS, epoch: services.feed.current().epoch }
+    }
+
+    pub fn check_age(&self, services: &Services) -> Result<()> {
+        let is_live = now_ms() < self.expires_ts && self.epoch == services.feed.current().epoch;
+        is_live.then_some(()).ok_or_else(spent_link)
+    }
+}
+
+/// One client's wish to have one address confirmed. It takes the client's secret to name it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Validation(pub u128);
+
+impl Validation {
+    pub fn new(services: &Services, sid: &str, client_secret: &str) -> Self {
+        Self(services.brief_seal().digest(&format!("mail {} {sid} {client_secret}", sid.len())))
+    }
+
+    pub async fn confirm(self, services: &Services, grant: Grant) -> Result<()> {
+        Topic::Mail(self.0).decide(services, Decision::Mailed(grant)).await
+    }
+
+    /// `None` until the link has been confirmed.
+    pub async fn leave(self, services: &Services) -> Result<Option<Leave>> {
+        Ok(match Topic::Mail(self.0).decision(services).await? {
+            Some(Decision::Mailed(it)) if it.check_age(services).is_ok() => Some(it.leave),
+            _ => None,
+        })
+    }
+}
+
+impl Reset {
+    /// With where to send it. `None` unless the address is that of an account with a password of its own:
+    /// any other account would then outlive its entry at the provider.
+    pub async fn for_address(
+        services: &Services,
+        typed: &Address,
+    ) -> Result<Option<(Address, Self)>> {
+        let Some((user, listed)) = addresses::holder(&services.cluster, typed).await? else {
+            return Ok(None);
+        };
+        let credentials = services.read(ReadCredentials { user: user.clone() }).await?;
+        Ok(credentials.and_then(|it| it.password_hash).map(|hash| {
+            let replaces = services.brief_seal().digest(&hash);
+            (listed.address, Self { user, listing: listed.listing, replaces })
+        }))
+    }
+
+    /// The password that it would replace, unless it is spent.
+    pub async fn check(&self, services: &Services) -> Result<CheckedPassword> {
+        let credentials = services.read(ReadCredentials { user: self.user.clone() }).await?;
+        let hash = credentials.and_then(|it| it.password_hash);
+        let hash = hash.filter(|hash| services.brief_seal().digest(hash) == self.replaces);
+        hash.map(CheckedPassword).ok_or_else(spent_link)
+    }
+
+    pub async fn redeem(
+        &self,
+        services: &Services,
+        from: IpAddr,
+        password: String,
+        logs_out: bool,
+    ) -> Result<()> {
+        // Hashing is costly, and a repeat is a guess at the password.
+        services.login_limiter.check_address(from)?;
+        services.login_limiter.check(&format!("reset of {}", self.user))?;
+        match self.set(services, password.clone(), logs_out).await {
+            Err(refusal @ Error::Refused { status: 403, .. }) => {
+                // A client whose answer was lost finds the password that it has asked for.
+                let is_spent = self.check(services).await.is_err_and(|it| it == spent_link());
+                if !is_spent || check_password(services, &self.user, &password).await?.is_none() {
+                    return Err(refusal);
+                }
+                services.cluster.enforce_logouts(self.user.as_str()).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn set(&self, services: &Services, password: String, logs_out: bool) -> Result<()> {
+        let (user, checked) = (self.user.clone(), Some(self.check(services).await?));
+        let password_hash = passwords::hash(password).await?;
+        let log_out = if logs_out { Devices::All } else { Devices::These(Vec::new()) };
+        let set = SetPassword { user: user.clone(), checked, password_hash, log_out };
+        services.cluster.write(ResetPassword { user, listing: self.listing, set }).await
+    }
+}

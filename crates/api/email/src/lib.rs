@@ -1,0 +1,178 @@
+//! The two mails that Halyard sends: one confirms an address, and one resets a password.
+//!
+//! Anyone may ask for either, so no answer may show whether an address has an account.
+//!
+//! - The mail that confirms an address goes out without a look at any account.
+//! - A request for a reset is answered before the address is looked up.
+//! - The limits count requests, and not the mails that follow.
+
+mod endpoints;
+mod letters;
+mod pacing;
+mod settings;
+mod smtp;
+
+use std::{net::IpAddr, sync::Arc, time::Duration};
+
+pub use endpoints::routes;
+use halyard_account_api::{
+    addresses,
+    mailed::{Grant, Leave, Reset, Validation},
+};
+use halyard_cluster::Cluster;
+use halyard_http::{Ctx, Services};
+use halyard_model::{Error, Result};
+use halyard_protocol::email::{Address, spent_link};
+use ruma::ServerName;
+use serde::{Deserialize, Serialize};
+pub use settings::Settings;
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+
+use crate::{letters::Letter, pacing::Pacer, smtp::Smtp};
+
+/// Below `public_url`. Proxies pass everything under `/_matrix`.
+pub const LINK_PATH: &str = "/_matrix/sign-on/mail";
+/// For each purpose, so that the time of one shows nothing of the other.
+const CONNECTIONS: usize = 8;
+const CLIENT_WAITS_FOR: Duration = Duration::from_secs(20);
+const RESET_TRIED_FOR: Duration = Duration::from_secs(300);
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Purpose {
+    Add,
+    Reset,
+}
+
+/// Somebody asks for a mail.
+pub struct Request {
+    pub purpose: Purpose,
+    pub address: Address,
+    pub from: IpAddr,
+    /// The client that waits for the link to be confirmed, and its `send_attempt`.
+    pub client: Option<(Validation, u64)>,
+}
+
+impl Request {
+    /// The same for each of one client's attempts.
+    pub fn sid(services: &Services, purpose: Purpose, address: &Address, secret: &str) -> String {
+        format!(
+            "{:032x}",
+            services.brief_seal().digest(&format!("sid {purpose:?} {address} {secret}"))
+        )
+    }
+}
+
+/// What a mail's link holds.
+#[derive(Serialize, Deserialize)]
+pub struct Link {
+    pub grant: Grant,
+    pub client: Option<Validation>,
+}
+
+impl Link {
+    const PURPOSE: &str = "mailed link";
+
+    pub fn open(services: &Services, text: &str) -> Result<Self> {
+        let link: Self = services.brief_seal().open(Self::PURPOSE, text).ok_or_else(spent_link)?;
+        link.grant.check_age(services).map(|()| link)
+    }
+}
+
+/// A worker's way to send mail.
+pub struct Post {
+    smtp: Smtp,
+    public_url: String,
+    pacer: Arc<Pacer>,
+    turns: [Semaphore; 2],
+}
+
+impl Post {
+    /// `public_url` has no last slash. It lives as long as the process, so that handlers can be `Copy`.
+    pub fn open(
+        settings: &Settings,
+        password: Option<String>,
+        server_name: &ServerName,
+        public_url: String,
+        cluster: &Cluster,
+        has_rate_limits: bool,
+    ) -> anyhow::Result<&'static Self> {
+        Ok(Box::leak(Box::new(Self {
+            smtp: Smtp::new(settings, password, server_name)?,
+            public_url,
+            pacer: Pacer::start(cluster, has_rate_limits),
+            turns: [CONNECTIONS; 2].map(Semaphore::new),
+        })))
+    }
+
+    pub async fn ask(&'static self, ctx: &Ctx, request: Request) -> Result<()> {
+        addresses::require_format(&ctx.cluster)?;
+        smtp::recipient(&request.address)?;
+        ctx.cluster.outlet().require_open().await?;
+        if !self.pacer.admit(ctx, &request).await? {
+            return Ok(());
+        }
+        match request.purpose {
+            Purpose::Add => {
+                let url = self.url(ctx, &request, Leave::ToAdd(request.address.clone()));
+                let letter = letters::to_add(&ctx.server_name, &url);
+                let sending = self.send(ctx, Purpose::Add, &request.address, &letter);
+                let late = |_| Err(smtp::unreachable());
+                timeout(CLIENT_WAITS_FOR, sending).await.unwrap_or_else(late)?;
+                self.pacer.note_sent(ctx, &request).await;
+            }
+            Purpose::Reset => {
+                // Whether or not a mail follows, or a repeat would show that by meeting the limit.
+                self.pacer.note_sent(ctx, &request).await;
+                ctx.cluster.network().spawn(self.keep_sending_reset(ctx.clone(), request));
+            }
+        }
+        Ok(())
+    }
+
+    fn url(&self, services: &Services, request: &Request, leave: Leave) -> String {
+        let link =
+            Link { grant: Grant::new(services, leave), client: request.client.map(|it| it.0) };
+        let sealed = services.brief_seal().close(Link::PURPOSE, &link);
+        format!("{}{LINK_PATH}?link={sealed}", self.public_url)
+    }
+
+    /// Nobody can be told of a failure, so this outlasts a failover or a restart of the mail server.
+    async fn keep_sending_reset(&self, ctx: Ctx, request: Request) {
+        let attempts = async {
+            let mut pause = FIRST_PAUSE;
+            while self.send_reset(&ctx, &request).await.is_err_and(|it| !it.is_refusal()) {
+                sleep(pause).await;
+                pause *= 2;
+            }
+        };
+        if timeout(RESET_TRIED_FOR, attempts).await.is_err() {
+            tracing::warn!("a mail to reset a password was given up");
+        }
+    }
+
+    async fn send_reset(&self, services: &Services, request: &Request) -> Result<()> {
+        let Some((to, reset)) = Reset::for_address(services, &request.address).await? else {
+            return Ok(());
+        };
+        let user = reset.user.clone();
+        let url = self.url(services, request, Leave::ToReset(reset));
+        let letter = letters::to_reset(&services.server_name, &user, &url);
+        self.send(services, Purpose::Reset, &to, &letter).await
+    }
+
+    async fn send(
+        &self,
+        services: &Services,
+        purpose: Purpose,
+        to: &Address,
+        letter: &Letter,
+    ) -> Result<()> {
+        let _turn = self.turns[purpose as usize].acquire().await.map_err(Error::unavailable)?;
+        services.cluster.outlet().require_open().await?;
+        self.smtp.send(to, letter).await
+    }
+}

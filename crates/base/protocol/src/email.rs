@@ -1,0 +1,199 @@
+//! Accounts' email addresses.
+//!
+//! An address and its account are on different partitions, so each has a row. The account *lists* the address,
+//! and the address names its [`Holder`]. It is the account's only while both name the same [`Listing`].
+//! So whatever cuts a change short, or restores only one of the two, opens no account.
+
+use std::fmt;
+
+use halyard_model::{Error, Format, Result};
+use ruma::OwnedUserId;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    accounts::{CheckedPassword, SetPassword},
+    ordered, request,
+};
+
+pub const SINCE: Format = Format(7);
+/// For one account.
+pub const MOST_ADDRESSES: usize = 20;
+
+/// A bare `name@domain` in lower case. It has no character that means anything in a header.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address(String);
+
+impl Address {
+    /// SMTP's limits.
+    const MOST_BYTES: usize = 254;
+    const MOST_NAME_BYTES: usize = 64;
+
+    pub fn parse(typed: &str) -> Result<Self> {
+        let text = typed.trim().to_lowercase();
+        let is_sound = text.split_once('@').is_some_and(|(name, domain)| {
+            name.len() <= Self::MOST_NAME_BYTES
+                && is_dotted(name, "!#$%&'*+-/=?^_`{|}~")
+                && is_dotted(domain, "-")
+        });
+        if !is_sound || text.len() > Self::MOST_BYTES {
+            return Err(Error::invalid_param("That is no email address, such as ann@example.org"));
+        }
+        Ok(Self(text))
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
+    /// Matrix takes `ß` and `ss` for the same, which capitals make them. A mail server may not, so mail
+    /// goes only to an address as it was confirmed, and never to another with its id.
+    pub fn id(&self) -> AddressId {
+        let folded = self.0.to_uppercase().to_lowercase();
+        AddressId(blake3::hash(format!("email {folded}").as_bytes()).to_string())
+    }
+}
+
+/// Words of letters, digits and `signs`, with one dot between each two.
+fn is_dotted(text: &str, signs: &str) -> bool {
+    let is_unseen = |c: char| {
+        c.is_control()
+            || c.is_whitespace()
+            || matches!(c, '\u{ad}' | '\u{200b}'..='\u{206f}' | '\u{feff}')
+    };
+    let fits = |c: char| match c.is_ascii() {
+        true => c.is_ascii_alphanumeric() || signs.contains(c),
+        false => !is_unseen(c),
+    };
+    text.split('.').all(|word| !word.is_empty() && word.chars().all(fits))
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(out)
+    }
+}
+
+/// A hash, so that an address's text is only in its account's row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AddressId(String);
+
+impl AsRef<str> for AddressId {
+    fn as_ref(&self) -> &str {
+        &self.0
+    }
+}
+
+/// A random number. An address that is removed and added again has a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedAddress {
+    pub address: Address,
+    pub listing: Listing,
+    pub added_ts: u64,
+    pub validated_ts: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    pub user: OwnedUserId,
+    pub listing: Listing,
+}
+
+/// By the time of its reply the account holds the address, or has dropped it because another does.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddAddress {
+    pub user: OwnedUserId,
+    /// `None` for an operator.
+    pub checked: Option<CheckedPassword>,
+    pub listed: ListedAddress,
+}
+request!(Command AddAddress by user -> () {
+    const AWAITS_JOBS: bool = true;
+});
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RemoveAddress {
+    pub user: OwnedUserId,
+    pub id: AddressId,
+}
+request!(Command RemoveAddress by user -> ());
+
+/// Some may not be the account's, since another is their holder.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListAddresses {
+    pub user: OwnedUserId,
+}
+request!(Query ListAddresses by user -> Vec<ListedAddress>);
+
+/// Its account may no longer list it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadHolder {
+    pub id: AddressId,
+}
+request!(Query ReadHolder by id -> Option<Holder>);
+
+/// Sets the password, unless the account is locked or has lost the listing to which the link was sent.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ResetPassword {
+    pub user: OwnedUserId,
+    pub listing: Listing,
+    pub set: SetPassword,
+}
+request!(Command ResetPassword by user -> () {
+    const AWAITS_JOBS: bool = true;
+
+    fn ends_sessions(&self) -> bool {
+        true
+    }
+});
+
+ordered!(ByKey: AddAddress, RemoveAddress, ResetPassword);
+
+pub fn spent_link() -> Error {
+    Error::forbidden("The link has expired, or has been used. Ask for a new one")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_bare_address_is_taken() {
+        for (typed, kept) in
+            [(" Ann.B+x@Example.ORG\n", "ann.b+x@example.org"), ("Åsa@bü.de", "åsa@bü.de")]
+        {
+            assert_eq!(Address::parse(typed).unwrap().as_str(), kept);
+        }
+        let long = [format!("{}@a.org", "a".repeat(65)), format!("a@{}.org", "a".repeat(250))];
+        let odd = [
+            "",
+            "ann",
+            "@a.org",
+            "ann@",
+            "ann@a..org",
+            ".ann@a.org",
+            "a@b@c.org",
+            "a nn@a.org",
+            "Ann <ann@a.org>",
+            "ann@a.org,bob@a.org",
+            "ann@a.org\r\nBcc: bob@a.org",
+            "\"a\"@a.org",
+            "ann@[127.0.0.1]",
+            "ann\u{202e}@a.org",
+            "ann\u{85}x@a.org",
+            "ann\0@a.org",
+        ];
+        for typed in odd.into_iter().chain(long.iter().map(String::as_str)) {
+            assert!(Address::parse(typed).is_err(), "{typed:?}");
+        }
+    }
+
+    #[test]
+    fn spellings_that_matrix_folds_share_an_id_and_keep_their_text() {
+        let [sharp, plain, other] =
+            ["Strauß@a.org", "strauss@A.org", "straus@a.org"].map(|it| Address::parse(it).unwrap());
+        assert!(sharp.id() == plain.id() && sharp != plain && plain.id() != other.id());
+    }
+}

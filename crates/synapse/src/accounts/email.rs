@@ -1,0 +1,51 @@
+//! Email addresses.
+
+use std::{collections::HashSet, sync::Arc};
+
+use anyhow::Result;
+use halyard_protocol::email::{AddAddress, Address, ListedAddress, Listing, SINCE};
+use itertools::Itertools;
+use ruma::OwnedUserId;
+
+use crate::{
+    Pass,
+    entries::{self, Entry},
+    target::digest,
+};
+
+const NAME: &str = "email addresses";
+const ADDRESSES: &str = "SELECT t.user_id, t.address, t.added_at, t.validated_at
+    FROM user_threepids t JOIN users u ON u.name = t.user_id
+    WHERE t.medium = 'email' AND u.deactivated = 0 AND u.is_guest = 0";
+
+/// The `refused` names may be somebody else's here.
+pub async fn copy(pass: &Arc<Pass>, refused: &HashSet<OwnedUserId>) -> Result<()> {
+    let rows: Vec<(OwnedUserId, String, u64, u64)> = pass.database.rows(ADDRESSES, &[]).await?;
+    if pass.target.cluster.as_ref().is_some_and(|it| it.format() < SINCE) {
+        pass.report.left_behind(NAME, rows.len());
+        return Ok(());
+    }
+    let mut sound = Vec::new();
+    for (user, text, added_ts, validated_ts) in rows {
+        let Ok(address) = Address::parse(&text) else {
+            pass.report.changed(format!("{user} loses the address {text:?}, which is not valid"));
+            continue;
+        };
+        let listing = Listing(digest(&(pass.target.pass, &user, &address)).cast_unsigned());
+        let listed = ListedAddress { address, listing, added_ts, validated_ts };
+        sound.push((listed.address.id(), AddAddress { user, checked: None, listed }));
+    }
+    let mut entries = Vec::new();
+    for (id, mut claims) in sound.into_iter().into_group_map() {
+        // Nothing says whose it is, and it would open that account.
+        if !claims.iter().map(|it| &it.user).all_equal() {
+            let (address, users) = (&claims[0].listed.address, claims.iter().map(|it| &it.user));
+            pass.report
+                .changed(format!("{} share {address}, so none keeps it", users.format(" and ")));
+        } else if let Some(add) = claims.pop().filter(|it| !refused.contains(&it.user)) {
+            entries.push((Entry::Address(add.user.clone(), id), add));
+        }
+    }
+    pass.report.brought(NAME, entries.len());
+    entries::write(pass, entries).await
+}
