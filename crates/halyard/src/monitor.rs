@@ -24,6 +24,7 @@ pub struct Vitals {
     pub feed: Arc<OnceLock<Feed>>,
     /// Set before `cluster`, on a node that serves clients.
     pub services: Arc<OnceLock<Ctx>>,
+    pub media: Arc<OnceLock<&'static halyard_media::Media>>,
 }
 
 impl Vitals {

@@ -126,8 +126,11 @@ impl Node {
             monitor.clone(),
             cipher.clone(),
         ));
-        let (cluster, feed, services) = Default::default();
-        let vitals = Vitals { name: config.node.name.clone(), host, cluster, feed, services };
+        let (cluster, feed, services, media) = Default::default();
+        let vitals =
+            Vitals { name: config.node.name.clone(), host, cluster, feed, services, media };
+        let judged = config.clone();
+        monitor.judge_by(move || Box::pin(admin::verdict(judged.clone())));
         admin::serve(&network, vitals.clone());
         if let Some(address) = config.node.admin_listen {
             let listener = listen(address, "operators").await?;
@@ -242,6 +245,7 @@ impl Node {
                     media_folder::prepare(folder, &node.data_dir, &cluster, &feed).await;
                 }
                 let media = config.media.open().context("cannot open the store for media")?;
+                self.vitals.media.get_or_init(|| media);
                 let post = self.open_post(&cluster)?;
                 let (sign_on, site) = halyard_sign_on::open(
                     &config.sign_on,
@@ -263,6 +267,8 @@ impl Node {
                 .await;
                 // By then the archive has shown whether history is lost.
                 drop(cluster.outlet().require_open().await);
+                halyard_http::keep_origins(services.clone());
+                halyard_room_api::serve_notices(&services);
                 halyard_push::start(services.clone());
                 halyard_room_api::send_delayed_events(services.clone());
                 let policy = config.retention.map(|it| it.policy());
@@ -328,6 +334,7 @@ impl Node {
             identity: self.identity.clone(),
             bridges: Bridges::start(cluster.clone(), feed.clone(), worker.clone()),
             quotas: Default::default(),
+            origins: Default::default(),
             sign_on,
             worker,
             cluster,

@@ -327,10 +327,12 @@ impl<R: IncomingRequest + 'static> Client<R> {
         }
         services.quotas.admit_user::<R>(&user, &incoming)?;
         let (headers, extensions) = (incoming.request.headers(), incoming.request.extensions());
-        crate::limiter::familiar::note(
-            &user,
-            client_address(&services.settings, headers, extensions),
-        );
+        let address = client_address(&services.settings, headers, extensions);
+        crate::limiter::familiar::note(&user, address);
+        // A request that has taken a shortcut has no address.
+        if bridge.is_none() && extensions.get::<PeerAddress>().is_some() {
+            services.origins.see(&user, &device, address, headers);
+        }
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }

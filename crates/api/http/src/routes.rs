@@ -156,6 +156,7 @@ impl Routes {
 
     /// Not generic, so that `axum`'s part is compiled once and not for each endpoint.
     fn mount(self, method: http::Method, path: &str, body_limit: usize, respond: Respond) -> Self {
+        let tally = Arc::new(Tally::new(&method, path));
         let method = MethodFilter::try_from(method).expect("a standard method");
         let serve = move |State(ctx): State<Ctx>, request: Request| async move {
             let arrived = Instant::now();
@@ -163,10 +164,12 @@ impl Routes {
                 let (incoming, _charge) = read(&ctx, request, body_limit).await?;
                 respond(ctx, incoming).await
             };
-            match answer.await {
+            let response = match answer.await {
                 Ok(response) => response,
                 Err(error) => error.into_refusal(arrived).await.into_response(),
-            }
+            };
+            tally.time(arrived.elapsed());
+            response
         };
         Self(self.0.route(path, on(method, serve)), self.1)
     }

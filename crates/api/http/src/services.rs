@@ -33,6 +33,7 @@ pub struct Services {
     pub sign_on: crate::sign_on::SignOn,
     pub settings: Settings,
     pub quotas: crate::quota::Quotas,
+    pub origins: crate::Origins,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
     /// Paces logins and registrations by client address.

@@ -109,6 +109,7 @@ impl Call<'_> {
             Ok(body) => Ok(body),
             Err(error) => Err(Box::pin(error.into_refusal_by(arrived, hung_up)).await),
         };
+        shortcut.tally.time(arrived.elapsed());
         shortcut.tally.count(answer.as_ref().map_or_else(|it| it.status, |_| StatusCode::OK));
         answer
     }

@@ -1,22 +1,31 @@
-//! Counts requests by endpoint and status.
+//! Counts requests by endpoint and status, and times them.
 
-use std::sync::OnceLock;
+use std::{sync::OnceLock, time::Duration};
 
 use axum::{extract::MatchedPath, response::Response};
 use http::{Method, StatusCode};
-use metrics::Counter;
+use metrics::{Counter, Histogram};
 
 /// A busy endpoint's counts. Those of its usual statuses are looked up once.
 pub struct Tally {
     endpoint: String,
     ok: OnceLock<Counter>,
     refused: OnceLock<Counter>,
+    times: OnceLock<Histogram>,
 }
 
 impl Tally {
     /// `path` is a route's pattern, never what a client sent.
     pub fn new(method: &Method, path: &str) -> Self {
-        Self { endpoint: format!("{method} {path}"), ok: OnceLock::new(), refused: OnceLock::new() }
+        let (ok, refused, times) = Default::default();
+        Self { endpoint: format!("{method} {path}"), ok, refused, times }
+    }
+
+    /// Not for a long poll, whose time says only how long nothing happened.
+    pub(crate) fn time(&self, taken: Duration) {
+        let look_up =
+            || metrics::histogram!("halyard_request_seconds", "endpoint" => self.endpoint.clone());
+        self.times.get_or_init(look_up).record(taken);
     }
 
     pub fn count(&self, status: StatusCode) {

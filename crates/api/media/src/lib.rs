@@ -108,6 +108,13 @@ impl Media {
         Ok(self.own_store()?.file(&MediaId::parse(id.into())?).await?.map(|file| file.pieces))
     }
 
+    pub async fn is_failing(&self) -> bool {
+        match &self.store {
+            Some(store) => store.is_failing().await,
+            None => false,
+        }
+    }
+
     fn own_store(&self) -> Result<&MediaStore> {
         self.store.as_ref().ok_or_else(|| {
             Error::forbidden(

@@ -6,7 +6,10 @@
 use std::{
     os::unix::fs::{MetadataExt, chown},
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -38,6 +41,7 @@ const BUCKET_PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_A_SECOND: u64 = 128 << 10;
 /// A connection can die in silence, so a request that runs out of time gets another.
 const BUCKET_ATTEMPTS: usize = 2;
+const PROBED_WITHIN: Duration = Duration::from_secs(2);
 /// The pictures of link previews and their thumbnails, which are kept only for some days.
 const PREVIEWS: &str = "previews";
 
@@ -45,6 +49,8 @@ const PREVIEWS: &str = "previews";
 pub struct MediaStore {
     home: Home,
     threads: Arc<Semaphore>,
+    /// Since the last probe that worked.
+    has_failed: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -97,15 +103,41 @@ pub fn path(id: &MediaId, size: Option<Size>) -> Path {
 
 impl MediaStore {
     pub fn open(place: Place) -> anyhow::Result<Self> {
-        let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
+        let (threads, has_failed) = (Arc::new(Semaphore::new(FOLDER_THREADS)), Arc::default());
         match place {
-            Place::Folder(folder) => Ok(Self { home: Home::Folder(folder), threads }),
-            Place::Bucket(bucket) => Ok(Self { home: Home::Bucket(bucket.open()?), threads }),
+            Place::Folder(folder) => Ok(Self { home: Home::Folder(folder), threads, has_failed }),
+            Place::Bucket(bucket) => {
+                Ok(Self { home: Home::Bucket(bucket.open()?), threads, has_failed })
+            }
         }
     }
 
     /// Runs work that moves up to `bytes`.
+    /// Whether a request has failed, and a small file still cannot be written and read. So a store that works
+    /// is sent nothing, and one that was mended does not have to wait for a user.
+    pub async fn is_failing(&self) -> bool {
+        if !self.has_failed.load(Relaxed) {
+            return false;
+        }
+        let path = Path::from("thumbnails/probe");
+        let probe = async {
+            self.put(&path, &Label::new(None, None), "probe".into()).await?;
+            self.get(path.clone()).await
+        };
+        let works = matches!(timeout(PROBED_WITHIN, probe).await, Ok(Ok(Stored::File(_))));
+        self.has_failed.store(!works, Relaxed);
+        !works
+    }
+
     async fn within_limit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        bytes: u64,
+        work: impl Fn(Self) -> F,
+    ) -> Result<T> {
+        self.attempt(bytes, work).await.inspect_err(|_| self.has_failed.store(true, Relaxed))
+    }
+
+    async fn attempt<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
         bytes: u64,
         work: impl Fn(Self) -> F,

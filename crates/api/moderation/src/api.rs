@@ -2,7 +2,9 @@
 //!
 //! A handler gets a [`Call`], and only [`mount`] makes one, after it has found the caller to be an admin.
 
+mod destinations;
 mod files;
+mod notices;
 mod reports;
 mod rooms;
 mod takedowns;
@@ -57,6 +59,9 @@ pub fn routes(media: &'static Media) -> Routes {
         Get "/v1/users/{user}/admin" users::is_admin;
         Put "/v1/users/{user}/admin" users::set_admin;
         Get "/v1/users/{user}/joined_rooms" users::joined_rooms;
+        Get "/v1/whois/{user}" users::whois;
+        Post "/v1/send_server_notice" notices::send;
+        Put "/v1/send_server_notice/{txn}" notices::send;
         Get "/v1/threepid/{medium}/users/{address}" users::email::find_holder;
         Post "/v1/reset_password/{user}" users::reset_password;
         Get "/v2/users/{user}/devices" users::devices::list;
@@ -104,6 +109,10 @@ pub fn routes(media: &'static Media) -> Routes {
         Delete "/v1/event_reports/{id}" |call| reports::close(call, Kind::Event);
         Delete "/v1/room_reports/{id}" |call| reports::close(call, Kind::Room);
         Delete "/v1/user_reports/{id}" |call| reports::close(call, Kind::User);
+
+        Get "/v1/federation/destinations" destinations::list;
+        Get "/v1/federation/destinations/{server}" destinations::get;
+        Post "/v1/federation/destinations/{server}/reset_connection" destinations::retry;
 
         Get "/v1/registration_tokens" tokens::list;
         Post "/v1/registration_tokens/new" tokens::create;

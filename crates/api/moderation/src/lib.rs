@@ -4,12 +4,14 @@
 //! a handle on the cluster. `halyard admin` and `api`, which is Synapse's admin API, both call them.
 
 mod api;
+pub mod destinations;
 pub mod export;
 pub mod files;
 pub mod redacting;
 mod reporting;
 pub mod servers;
 pub mod tokens;
+mod whois;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
@@ -29,7 +31,7 @@ use ruma::{OwnedRoomId, RoomId, UserId};
 const AT_ONCE: usize = 32;
 
 pub fn routes(media: &'static Media) -> Routes {
-    reporting::routes().merge(api::routes(media))
+    reporting::routes().merge(whois::routes()).merge(api::routes(media))
 }
 
 /// Answers `query` as of everything committed before this call.

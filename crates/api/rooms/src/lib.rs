@@ -25,6 +25,7 @@ mod purging;
 mod reader;
 mod search;
 mod send;
+mod server_notices;
 mod settling;
 mod state;
 mod summary;
@@ -41,6 +42,7 @@ pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
 pub use notice::{create_notice_room, gather_in};
 pub use purging::{apply_retention, purge_history, shut_room, until_purged};
+pub use server_notices::{send_notice, serve_notices};
 pub use settling::settle_upgrades;
 pub use taking_over::{force_join, make_room_admin};
 

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::future::BoxFuture;
 use halyard_answer::Tokens;
 use halyard_cluster::{Cluster, Feed, next_tick};
 use halyard_replica::{GroupId, Host, Phase, Status};
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{task::spawn_blocking, time::sleep_until};
 
 use crate::{
+    Verdict, census,
     recorder::RECORDER,
     routes,
     scrape::{self, Latency},
@@ -65,6 +67,7 @@ pub(crate) struct Shared {
     pub cluster: OnceLock<Cluster>,
     pub tokens: Tokens,
     pub credentials: Mutex<Vec<blake3::Hash>>,
+    pub judge: OnceLock<Box<dyn Fn() -> BoxFuture<'static, Verdict> + Send + Sync>>,
     host: Option<Host>,
     /// From the starts of the previous window and of this one.
     scrapes: Mutex<[Arc<str>; 2]>,
@@ -84,6 +87,7 @@ impl Monitor {
             cluster: OnceLock::new(),
             tokens: Tokens::new(founding_secret),
             credentials: Mutex::default(),
+            judge: OnceLock::new(),
             host,
             scrapes: Mutex::default(),
         });
@@ -103,7 +107,22 @@ impl Monitor {
         *self.0.credentials.lock() = secrets.iter().map(routes::credentials).collect();
     }
 
+    /// The page opens with what `judge` says.
+    pub fn judge_by(
+        &self,
+        judge: impl Fn() -> BoxFuture<'static, Verdict> + Send + Sync + 'static,
+    ) {
+        self.0.judge.get_or_init(|| Box::new(judge));
+    }
+
     pub fn watch_cluster(&self, cluster: Cluster) {
+        if let Some(host) = self.0.host.clone() {
+            let leads_log = move || {
+                let leads = |it: &Status| it.leader.as_deref() == Some(host.name());
+                host.statuses().iter().any(|it| it.group == GroupId::LOG && leads(it))
+            };
+            self.0.network.spawn(census::keep_counting(cluster.clone(), leads_log));
+        }
         self.0.cluster.get_or_init(|| cluster);
         gauge!("halyard_joined").set(1);
     }

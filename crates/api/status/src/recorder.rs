@@ -6,6 +6,8 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 
 const SECONDS: [f64; 15] =
     [0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 30.0];
+/// Fewer, since each endpoint has them all.
+const REQUEST_SECONDS: [f64; 8] = [0.005, 0.025, 0.05, 0.1, 0.25, 1.0, 2.5, 10.0];
 const TIPS: [f64; 9] = [2.0, 5.0, 10.0, 20.0, 50.0, 100.0, 200.0, 500.0, 1000.0];
 
 /// Prometheus sees no increase when a counter appears, so those of rare trouble start at zero.
@@ -27,6 +29,12 @@ pub(crate) static RECORDER: LazyLock<PrometheusHandle> = LazyLock::new(|| {
     let recorder = PrometheusBuilder::new()
         .set_buckets(&SECONDS)
         .and_then(|builder| builder.set_buckets_for_metric(Matcher::Suffix("_tips".into()), &TIPS))
+        .and_then(|builder| {
+            builder.set_buckets_for_metric(
+                Matcher::Suffix("_request_seconds".into()),
+                &REQUEST_SECONDS,
+            )
+        })
         .and_then(PrometheusBuilder::install_recorder)
         .expect("the buckets are valid, and nothing else installs a recorder");
     for (name, help) in HELP.lines().filter_map(|line| line.split_once(' ')) {

@@ -26,6 +26,7 @@ pub mod moving;
 pub mod next_release;
 pub mod notary;
 pub mod notifications;
+pub mod operating;
 mod order;
 pub mod outgoing;
 pub mod oversight;

@@ -228,6 +228,7 @@ impl Destination {
                 }
             };
             metrics::counter!("halyard_federation_send_failures_total").increment(1);
+            sender.reachabilities.note_failure(&self.server, &error, transaction.queued_at_ms);
             // Typing is stale by the next try.
             let queued_at_ms = transaction.queued_at_ms?;
             let is_stranger = matches!(sender.peers.knows(&self.server).await, Ok(false));
@@ -253,6 +254,7 @@ impl Destination {
         if matches!(outcome, Outcome::Done) || transaction.held <= 1 {
             *failing = Failing::default();
         }
+        sender.reachabilities.note_success(&self.server);
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
         if std::mem::take(&mut self.backlog().stalled) {
             tracing::info!(server = %self.server, "delivering again");

@@ -17,6 +17,7 @@ mod nudges;
 mod pace;
 mod pool;
 mod queue;
+mod reachability;
 mod shift;
 mod turns;
 mod unread;
@@ -32,7 +33,7 @@ pub use nudges::send_fleeting;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
-use crate::{pace::Pace, pool::Pool, shift::Shift};
+use crate::{pace::Pace, pool::Pool, reachability::Reachabilities, shift::Shift};
 
 /// A user can address any name, and each that fails would be held in memory for days.
 const STRANGERS_RETRIED: usize = 128;
@@ -44,6 +45,7 @@ struct Sender {
     peers: Peers,
     pace: Arc<Pace>,
     pool: Arc<Pool>,
+    reachabilities: Reachabilities,
     /// Absent while this node serves no slot.
     shift: Arc<RwLock<Option<Arc<Shift>>>>,
     /// A place for each failing server that we have never heard from.
@@ -54,6 +56,7 @@ struct Sender {
 pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
     let strangers = Arc::new(Semaphore::new(STRANGERS_RETRIED));
     let sender = Sender {
+        reachabilities: Reachabilities::serve(cluster.network()),
         cluster,
         feed,
         peers,

@@ -24,6 +24,7 @@ use halyard_protocol::{
         SetSuspended,
     },
     email::Address,
+    operating::Census,
     sign_on::{ExternalId, Link, ReadLink},
 };
 use itertools::Itertools;
@@ -70,6 +71,8 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Count the accounts, and those that were in use in the last 7 and 30 days
+    Count,
     /// Give an account an email address, without a mail to confirm it
     AddEmail { name: String, address: String },
     /// Take an email address from an account
@@ -153,6 +156,17 @@ pub async fn run(
             for held in addresses::of(&cluster, &user).await? {
                 println!("Whoever reads the mail of {} can reset it again.", held.address);
             }
+        }
+        Command::Count => {
+            let Census { accounts, active } =
+                halyard_status::count_accounts(&cluster, false).await?;
+            println!("accounts\t{accounts}");
+            print_lines(
+                Census::DAYS
+                    .iter()
+                    .zip(active)
+                    .map(|(days, it)| format!("active in {days} days\t{it}")),
+            )?;
         }
         Command::AddEmail { name, address } => {
             let (user, address) = (remote.local_user(&name)?, Address::parse(&address)?);

@@ -88,6 +88,7 @@ pub fn serve(network: &Network, vitals: Vitals) {
         network.on(move |TakeStock(group)| take_stock(leading.clone(), group));
         super::backup::serve(network, host);
     }
+    super::supplies::serve(network, vitals.clone());
     let own = network.clone();
     network.on(move |Inspect| {
         std::future::ready(Inspected {

@@ -9,12 +9,14 @@ mod backup;
 mod bridges;
 mod calls;
 mod closed_names;
+mod disk;
 mod expiry;
 mod files;
 mod folders;
 mod force;
 mod former_keys;
 mod lost;
+mod notice;
 mod power_cut;
 mod redact;
 mod remote;
@@ -25,6 +27,7 @@ mod secret;
 mod servers;
 mod split;
 mod status;
+mod supplies;
 mod synapse;
 mod upgrade;
 
@@ -46,6 +49,7 @@ use self::remote::Remote;
 pub(crate) use self::{
     backup::end_restore,
     calls::{Inspect, serve},
+    status::verdict,
 };
 use crate::{config::Config, local, new_address::Purpose};
 
@@ -89,6 +93,10 @@ enum Command {
     /// List and block rooms, and purge a room or its old history
     #[command(subcommand)]
     Rooms(rooms::Command),
+    /// Show which rooms and users take the most disk
+    Disk(disk::Args),
+    /// Send some users, or all, a message from the server
+    Notice(notice::Args),
     /// List and close what users have reported
     #[command(subcommand)]
     Reports(reports::Command),
@@ -97,7 +105,7 @@ enum Command {
     /// List, quarantine and delete files
     #[command(subcommand)]
     Files(files::Command),
-    /// Allow and deny other homeservers
+    /// Allow and deny other homeservers, and see which can be reached
     #[command(subcommand)]
     Servers(servers::Command),
     /// Add, list and remove bridges and other application services
@@ -224,6 +232,8 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::Split(args) => split::run(&remote()?, args).await?,
         Command::Accounts(command) => accounts::run(&remote()?, media, command).await?,
         Command::Rooms(command) => rooms::run(&remote()?, command).await?,
+        Command::Disk(args) => disk::run(&remote()?, args).await?,
+        Command::Notice(args) => notice::run(&remote()?, args).await?,
         Command::Reports(command) => reports::run(&remote()?, command).await?,
         Command::Redact(args) => redact::run(&remote()?, args).await?,
         Command::Files(command) => files::run(&remote()?, media, command).await?,

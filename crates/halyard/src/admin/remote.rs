@@ -29,6 +29,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Remote {
     pub config: Config,
     pub network: Network,
+    /// For each call.
+    pub patience: Duration,
     is_confined: OnceCell<()>,
     visitor: OnceLock<Cluster>,
 }
@@ -82,13 +84,14 @@ impl Remote {
         Ok(Self {
             network: config.network("operator")?,
             config,
+            patience: CALL_TIMEOUT,
             is_confined: OnceCell::new(),
             visitor: OnceLock::new(),
         })
     }
 
     pub async fn call<M: Message>(&self, address: &str, message: M) -> Result<M::Reply> {
-        let reply = timeout(CALL_TIMEOUT, self.network.call(address, message)).await;
+        let reply = timeout(self.patience, self.network.call(address, message)).await;
         let reply = reply.with_context(|| format!("{address} does not answer"))?;
         reply.with_context(|| address.to_owned())
     }

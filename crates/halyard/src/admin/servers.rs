@@ -1,15 +1,23 @@
 //! `halyard admin servers`.
 
-use anyhow::Result;
-use halyard_moderation::{read, servers};
-use halyard_protocol::server_policy::{ChangePolicy, Pattern, ReadPolicy};
+use std::io::{self, Write};
 
-use super::{print_lines, remote::Remote};
+use anyhow::Result;
+use halyard_cluster::Cluster;
+use halyard_model::now_ms;
+use halyard_moderation::{destinations, read, servers};
+use halyard_protocol::server_policy::{ChangePolicy, Pattern, ReadPolicy};
+use itertools::Itertools;
+use tabwriter::TabWriter;
+
+use super::{print_lines, remote::Remote, supplies::age};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Print which servers are allowed, and which denied
     List,
+    /// Print how sending to each server goes, with those that fail first
+    Health,
     /// Send these servers nothing, and refuse their requests
     Deny(Names),
     /// Take that back
@@ -32,6 +40,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
     let change = |change| servers::change(cluster, change);
     match command {
         Command::List => {}
+        Command::Health => return health(cluster).await,
         Command::Deny(names) => change(ChangePolicy::Deny(names.servers)).await?,
         Command::Undeny(names) => change(ChangePolicy::Undeny(names.servers)).await?,
         Command::AllowOnly(names) => change(ChangePolicy::AllowOnly(names.servers)).await?,
@@ -42,4 +51,24 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
         policy.allowed.iter().map(Pattern::as_str).chain(policy.allowed.is_empty().then_some("*"));
     print_lines(allowed.map(|name| format!("allowed\t{name}")))?;
     print_lines(policy.denied.iter().map(|name| format!("denied\t{}", name.as_str())))
+}
+
+async fn health(cluster: &Cluster) -> Result<()> {
+    let ago = |ms: Option<u64>| {
+        ms.map_or("-".into(), |ms| format!("{} ago", age(now_ms().saturating_sub(ms))))
+    };
+    let lines = destinations::all(cluster).await?.into_iter().map(|(server, it)| {
+        let last_success = ago(it.reachability.as_ref().and_then(|it| it.last_success_ms));
+        let (state, owed, cause) = match it.reachability.map(|it| it.failure) {
+            Some(Some(failure)) => ("failing", failure.owed_since_ms, failure.cause),
+            Some(None) => ("ok", None, String::new()),
+            None => ("idle", None, String::new()),
+        };
+        let aside = if it.has_set_aside { "yes" } else { "no" };
+        (state, format!("{server}\t{state}\t{last_success}\t{}\t{aside}\t{cause}", ago(owed)))
+    });
+    let mut out = TabWriter::new(io::stdout());
+    writeln!(out, "SERVER\tSTATE\tLAST SUCCESS\tOLDEST OWED\tSET ASIDE\tCAUSE")?;
+    lines.sorted().try_for_each(|(_, line)| writeln!(out, "{line}"))?;
+    Ok(out.flush()?)
 }

@@ -6,30 +6,33 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use halyard_model::{Placement, Role};
 use halyard_partition::ReadMigrations;
+use halyard_protocol::accounts::Space;
 use halyard_replica::{GroupId, Phase, Status};
+use halyard_status::Verdict;
 use itertools::Itertools;
 use serde::Serialize;
 use tabwriter::TabWriter;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     backup::archive_problems,
     calls::Inspected,
     closed_names, expiry, force, lost,
     remote::{Remote, Survey},
-    secret, upgrade,
+    secret, supplies, upgrade,
 };
-use crate::config::Cluster;
+use crate::config::{Cluster, Config};
 
 const LOST: &str = "history is lost";
 /// `--wait` lets workers fill their shards, so that the next one to be restarted finds warm standbys.
 /// One that has no room for them holds nothing up for longer than this.
 const FILL_STALLS_AFTER: Duration = Duration::from_secs(10);
 const WAIT_INTERVAL: Duration = Duration::from_millis(250);
+const PAGE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
 struct Report {
@@ -43,6 +46,8 @@ struct Report {
     problems: Vec<String>,
     /// Changes that the operator has begun. The cluster is in order meanwhile.
     pending: Vec<String>,
+    /// A sentence on its age.
+    backup: String,
 }
 
 #[derive(Serialize)]
@@ -66,6 +71,8 @@ struct NodeReport {
     state: &'static str,
     replicas: usize,
     leads: usize,
+    /// In bytes.
+    disk: Option<Space>,
 }
 
 #[derive(Serialize)]
@@ -100,24 +107,8 @@ pub async fn show(
 ) -> Result<()> {
     let deadline = Instant::now() + wait.unwrap_or_default();
     let (mut cold, mut filled_at) = (0, Instant::now());
-    let (report, survey) = loop {
-        let report = match remote.survey().await {
-            Ok(survey) => {
-                let lost = lost::history(remote, &survey).await;
-                let mut report = Report::of(&survey, &remote.config.cluster, expected, lost);
-                report.problems.extend(migrations(remote, &survey).await);
-                report.problems.extend(archive_problems(remote, &survey).await);
-                report.problems.extend(secret::problems(remote, &survey));
-                report.pending.extend(upgrade::pending(&survey));
-                report.pending.extend(secret::pending(remote));
-                if report.problems.is_empty() {
-                    report.pending.extend(closed_names::pending(remote, &survey).await);
-                    report.pending.extend(expiry::pending(remote, &survey).await);
-                }
-                Ok((report, survey))
-            }
-            Err(error) => Err(error),
-        };
+    let (mut report, survey) = loop {
+        let report = judge(remote, expected).await;
         if let Ok((_, survey)) = &report
             && std::mem::replace(&mut cold, cold_shards(survey)) != cold
         {
@@ -130,6 +121,7 @@ pub async fn show(
         }
         sleep(WAIT_INTERVAL).await;
     };
+    report.backup = supplies::last_backup(remote, &survey).await;
     match json {
         true => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?,
         false => {
@@ -139,6 +131,57 @@ pub async fn show(
     }
     ensure!(wait.is_none() || report.problems.is_empty(), "the cluster is not yet in order");
     Ok(())
+}
+
+async fn judge(remote: &Remote, expected: &[String]) -> Result<(Report, Survey)> {
+    let survey = remote.survey().await?;
+    let lost = lost::history(remote, &survey).await;
+    let mut report = Report::of(&survey, &remote.config.cluster, expected, lost);
+    let supplies = supplies::of_nodes(remote, &survey).await;
+    for node in &mut report.nodes {
+        node.disk = supplies.get(&node.name).and_then(|it| it.disk);
+    }
+    report.problems.extend(migrations(remote, &survey).await);
+    report.problems.extend(archive_problems(remote, &survey).await);
+    report.problems.extend(secret::problems(remote, &survey));
+    report.problems.extend(supplies::problem(&supplies));
+    report.pending.extend(upgrade::pending(&survey));
+    report.pending.extend(secret::pending(remote));
+    if report.problems.is_empty() {
+        report.pending.extend(closed_names::pending(remote, &survey).await);
+        report.pending.extend(expiry::pending(remote, &survey).await);
+    }
+    Ok((report, survey))
+}
+
+/// The same judgement, for a node's status page.
+pub async fn verdict(config: Config) -> Verdict {
+    // A task, so that the connections are closed even if the browser has gone.
+    let judging = tokio::spawn(async move {
+        let mut remote = Remote::new(config)?;
+        remote.patience = PAGE_PATIENCE;
+        let judged = timeout(4 * PAGE_PATIENCE, async {
+            let (report, survey) = judge(&remote, &[]).await?;
+            let backup = supplies::last_backup(&remote, &survey).await;
+            anyhow::Ok(Verdict {
+                problems: report.problems,
+                remarks: report.pending.into_iter().chain([backup]).collect(),
+                disks: report
+                    .nodes
+                    .into_iter()
+                    .filter_map(|it| Some((it.name, it.disk?)))
+                    .collect(),
+            })
+        });
+        let judged = judged.await;
+        remote.network.close();
+        judged.context("the cluster is too slow to say how it is")?
+    });
+    let judged = async { judging.await? }.await;
+    judged.unwrap_or_else(|error| Verdict {
+        problems: vec![format!("{error:#}")],
+        ..Verdict::default()
+    })
 }
 
 /// The places of running workers that they have yet to fill.
@@ -262,6 +305,7 @@ impl Report {
             position,
             format,
             pending,
+            backup: String::new(),
             nodes,
             groups,
             zones,
@@ -275,14 +319,18 @@ impl Report {
             Some(format) => writeln!(out, "The cluster has format {format}.\n")?,
             None => writeln!(out, "No log node that answers has any history.\n")?,
         }
-        writeln!(out, "NODE\tROLES\tSTATE\tADDRESS\tVERSION\tREPLICAS\tLEADS")?;
+        writeln!(out, "NODE\tROLES\tSTATE\tADDRESS\tVERSION\tREPLICAS\tLEADS\tFREE")?;
         for node in &self.nodes {
             let NodeReport { name, roles, address, version, state, replicas, leads, .. } = node;
             let roles = roles.iter().join(",");
             let release = version.as_ref().zip(node.format);
             let version =
                 release.map_or("-".into(), |(it, format)| format!("{it} (format {format})"));
-            writeln!(out, "{name}\t{roles}\t{state}\t{address}\t{version}\t{replicas}\t{leads}")?;
+            let free = node.disk.map_or("-".into(), |it| halyard_status::size(it.spare));
+            writeln!(
+                out,
+                "{name}\t{roles}\t{state}\t{address}\t{version}\t{replicas}\t{leads}\t{free}"
+            )?;
         }
         writeln!(out, "\nGROUP\tLEADER\tCOMMIT\tREPLICAS")?;
         for GroupReport { name, leader, commit, replicas, .. } in &self.groups {
@@ -306,6 +354,7 @@ impl Report {
             let nodes = nodes.map(|node| &node.name).format(", ");
             writeln!(out, "{name}\t{nodes}\t{verdict}{}", why_not.join("; "))?;
         }
+        writeln!(out, "\n{}", self.backup)?;
         self.pending.iter().try_for_each(|change| writeln!(out, "\n{change}"))?;
         match &self.problems[..] {
             [] => writeln!(out, "\nEverything is in order.")?,
@@ -336,6 +385,7 @@ impl NodeReport {
                 Some(_) => "up",
             },
             replicas,
+            disk: None,
             leads: groups.iter().filter(|group| group.leader.as_deref() == Some(name)).count(),
         }
     }

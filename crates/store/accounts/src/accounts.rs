@@ -215,6 +215,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     crate::profile_fields::replace(txn, &user, Default::default())?;
     oversight::set_flag(txn, &ADMINS, &user, false);
     crate::email::remove_all(txn, &user);
+    crate::operating::forget_origins(txn, &user);
     delayed::clear(txn, &user);
     txn.enqueue(&LeaveRooms { user });
     Ok(())

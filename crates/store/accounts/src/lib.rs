@@ -34,6 +34,7 @@ mod last_uses;
 mod migrations;
 mod moving;
 mod newcomers;
+mod operating;
 mod oversight;
 mod passes;
 mod pre_keys;
@@ -100,6 +101,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     profile_sync::register(builder);
     migrations::register(builder);
     moving::register(builder);
+    operating::register(builder);
     oversight::register(builder);
     pre_keys::register(builder);
     pushers::register(builder);

@@ -105,6 +105,10 @@ pub fn find(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Stored> {
     Some(value.into_stored(id.to_owned(), written))
 }
 
+pub fn sender_and_bytes(rows: &Rows, room: &RoomId, id: &EventId) -> Option<(OwnedUserId, usize)> {
+    EVENTS.measured(rows, (room, id)).map(|(value, bytes)| (value.sender, bytes))
+}
+
 pub fn is_stored(rows: &Rows, room: &RoomId, id: &EventId) -> bool {
     EVENTS.contains(rows, (room, id))
 }

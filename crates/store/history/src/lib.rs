@@ -52,7 +52,7 @@ mod watches;
 pub use amending::{amend, await_due_leave, take_due_leave};
 pub use commit::{RoomChange, commit, empty_body, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
-pub use events::{Place, event_if_held, is_stored, stored_event};
+pub use events::{Place, event_if_held, is_stored, sender_and_bytes, stored_event};
 pub use finding::{have_changed, set_listed, setting, unlist};
 pub use gaps::{
     holes::{missing_depth, newest_missing, read as read_holes},

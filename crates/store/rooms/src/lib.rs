@@ -14,6 +14,7 @@ mod handshakes;
 mod held;
 mod hosted;
 mod inbox;
+mod measuring;
 mod moving;
 mod nodes;
 mod order;
@@ -44,6 +45,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     let server = Arc::new(server);
     contested::register(builder);
     errands::register(builder);
+    measuring::register(builder);
     handshakes::register(builder, &server);
     held::register(builder, &server);
     inbox::register(builder, &server);

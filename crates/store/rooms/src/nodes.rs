@@ -44,6 +44,15 @@ pub fn from<'a>(rows: &'a RoomRows, first: EventNo) -> impl Iterator<Item = Arc<
     stored.map(|row| row.value.unpack(row.key.1, rows.room, rows))
 }
 
+pub fn last(rows: &Rows, room: &RoomId) -> Option<EventNo> {
+    IDS.scan(rows, (room,)).next_back().map(|row| row.key.1)
+}
+
+/// A node's id, and the size of its row.
+pub fn bytes(rows: &Rows, room: &RoomId, no: EventNo) -> Option<(OwnedEventId, usize)> {
+    IDS.measured(rows, (room, no)).map(|(id, bytes)| (id.0, bytes))
+}
+
 /// The commit that last wrote a node.
 pub fn written(rows: &Rows, room: &RoomId, no: EventNo) -> Option<CommitNo> {
     Some(IDS.stamped(rows, (room, no))?.0)

@@ -103,10 +103,17 @@ impl Sightings {
         }
     }
 
+    /// One whose devices have just been noted is missed for a few minutes, about twice a day.
+    fn active_users(&self, now_ms: u64) -> usize {
+        let is_recent = |it: &Sighting| now_ms.saturating_sub(it.ms) <= 2 * PERIOD_MS;
+        self.unnoted.lock().values().filter(|own| own.iter().any(is_recent)).count()
+    }
+
     /// One note is under way at a time, and one that fails waits for the next round.
     pub async fn tell_stores(&self, cluster: Cluster) {
         loop {
             tokio::time::sleep(PAUSE_BETWEEN_ROUNDS).await;
+            metrics::gauge!("halyard_sync_active_users").set(self.active_users(now_ms()) as f64);
             for note in self.due(now_ms()) {
                 if cluster.is_down(cluster.partition_of(note.user.as_str())) {
                     continue;

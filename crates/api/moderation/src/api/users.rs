@@ -208,6 +208,10 @@ pub async fn reset_password(call: Call) -> Answer {
     set_password(&call, user, hash_password(new_password).await?, logout_devices).await.map(done)
 }
 
+pub async fn whois(call: Call) -> Answer {
+    answer(crate::whois::describe(&call.ctx, &call.local_user()?).await?)
+}
+
 pub async fn is_admin(call: Call) -> Answer {
     answer(json!({"admin": call.account().await?.is_admin}))
 }

@@ -4,20 +4,30 @@ mod cluster;
 mod inquiry;
 mod lanes;
 mod room;
+mod verdict;
 
 use axum::{
     extract::{Query, State},
     response::Html,
 };
+use futures::future::OptionFuture;
 use halyard_model::Error;
 use http::StatusCode;
 use maud::{DOCTYPE, Markup, html};
 
 use self::inquiry::Question;
+pub use self::verdict::{Verdict, size};
 use crate::Monitor;
 
 pub async fn cluster(State(monitor): State<Monitor>) -> Html<String> {
-    frame(&Question::default(), cluster::show(&monitor.0).await)
+    let judged = OptionFuture::from(monitor.0.judge.get().map(|judge| judge()));
+    let (verdict, cluster) = tokio::join!(judged, cluster::show(&monitor.0));
+    let body = html! {
+        @if let Some(verdict) = &verdict { (verdict.head()) }
+        (cluster)
+        @if let Some(verdict) = &verdict { (verdict.disks()) }
+    };
+    frame(&Question::default(), body)
 }
 
 pub async fn room(

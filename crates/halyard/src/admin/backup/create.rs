@@ -32,7 +32,7 @@ use super::{
     Backup, Contents, rows_file,
     source::{NextChunk, PAUSE_LIMIT, Pin, Resume},
 };
-use crate::admin::remote::Remote;
+use crate::admin::{remote::Remote, supplies};
 
 const ATTEMPTS: usize = 10;
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
     made.with_context(|| format!("cannot create {}", folder.display()))?;
     ensure!(folder.read_dir()?.next().is_none(), "{} is not empty", folder.display());
 
-    let mut attempts = 1;
+    let (began_ms, mut attempts) = (halyard_model::now_ms(), 1);
     let (cut, frontier, paused) = loop {
         match Cut::make(remote).await {
             Err(_) if attempts < ATTEMPTS => attempts += 1,
@@ -92,6 +92,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
     for parent in folder.canonicalize()?.ancestors().skip(1) {
         drop(std::fs::File::open(parent).and_then(|parent| parent.sync_all()));
     }
+    supplies::note_backup(remote, began_ms).await;
     println!("{backup} is complete. Writes were held for {} ms.", paused.as_millis());
     Ok(())
 }

@@ -67,7 +67,7 @@ impl TableNo {
             FetchedBytes |
             AccountWatches | DelayedEvents | PendingDelays | SpentDelays | DelayPrivileges |
             InvitesAside | DoubtedDelays | Unanswered | FailingPushers | Refreshes | SpentTickets |
-            EmailAddresses | EmailHolders |
+            EmailAddresses | EmailHolders | Origins | LastBackup |
             ExternalIds | AccountsMadeFor | Decisions | Backings | Suspended | Admins |
             AccountsCreated | Uploads | FileMarks | TokenTerms | Reports | ReportCount |
             RecentReports | ServerPolicy | BridgeRegistry | BridgeRegistryCopy |

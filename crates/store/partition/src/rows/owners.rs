@@ -47,6 +47,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 ServerPolicy,
                 ExternalIds,
                 EmailHolders,
+                LastBackup,
                 Decisions,
                 ServerKeys,
                 MissedPayloads,

@@ -228,6 +228,8 @@ pub enum TableNo {
     ServerPolicy = 769,
     EmailAddresses = 1620,
     EmailHolders = 1621,
+    Origins = 1622,
+    LastBackup = 1623,
 
     // store/bridges
     BridgeRegistry = 670,

@@ -71,6 +71,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             BackupKeys, Aliases, AliasesByRoom, CheckingCopies, Pushers, PushKeys, CursorEpochs,
             PushProgress, PushMarks, PushersByShard,
             Retold, Copies, WrittenBytes, FetchedBytes, FollowedUpgrades, AccountWatches,
+            Origins, LastBackup,
             DelayedEvents, DelayedContents, PendingDelays, SpentDelays, DelayPrivileges,
             InvitesAside, DoubtedDelays, Unanswered, FailingPushers, Decisions, Reports,
             ReportCount, RecentReports, BridgeFollowers, BridgedAliasesTold, BridgedAliases,

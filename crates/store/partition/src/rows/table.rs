@@ -108,6 +108,13 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         Some(self.stored(rows, &self.encode(&key).bytes)?.0)
     }
 
+    /// With the bytes that the row takes before compression.
+    pub fn measured(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<(V, usize)> {
+        let key = self.encode(&key).bytes;
+        let (_, value) = rows.get(&key)?;
+        Some((decode(&value), key.len() + value.len()))
+    }
+
     pub fn contains(&self, rows: &Rows, key: impl AsKey<Key = K>) -> bool {
         self.stamp(rows, key).is_some()
     }

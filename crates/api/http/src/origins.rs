@@ -1,0 +1,143 @@
+//! Where each device's requests come from, for an admin's `whois`. Syncs, messages, typing and receipts take
+//! shorter ways, and are not looked at.
+//!
+//! A commit for each would cost more than the request, so an account's store is told about twice a day.
+//! Until then only this worker knows.
+
+use std::{
+    collections::HashMap,
+    future::ready,
+    hash::{BuildHasher, RandomState},
+    net::IpAddr,
+    ops::Range,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::join_all;
+use halyard_model::{Result, Role, now_ms};
+use halyard_protocol::operating::{ListOrigins, NoteOrigins, Origin, RecallOrigins, SINCE};
+use http::{HeaderMap, header::USER_AGENT};
+use parking_lot::Mutex;
+use ruma::{DeviceId, OwnedUserId, UserId};
+
+use crate::{Ctx, Services};
+
+/// A device at an address is looked at once in each period of this length.
+const PERIOD_MS: u64 = 5 * 60_000;
+const MARKS: usize = 1 << 16;
+/// Drawn for each user, so that those who came together are noted apart.
+const NOTED_AFTER_MS: Range<u64> = 3_600_000..24 * 3_600_000;
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_secs(600);
+const LONGEST_AGENT_BYTES: usize = 160;
+const SILENCE: Duration = Duration::from_secs(2);
+
+pub struct Origins {
+    key: RandomState,
+    /// Each spares further requests in one period the lock.
+    marks: Box<[AtomicU32]>,
+    /// Each with when it is due.
+    unnoted: Mutex<HashMap<OwnedUserId, (u64, Vec<Origin>)>>,
+}
+
+impl Default for Origins {
+    fn default() -> Self {
+        let marks = (0..MARKS).map(|_| AtomicU32::new(0)).collect();
+        Self { key: RandomState::new(), marks, unnoted: Mutex::default() }
+    }
+}
+
+impl Origins {
+    pub(crate) fn see(&self, user: &UserId, device: &DeviceId, address: IpAddr, head: &HeaderMap) {
+        let (ms, address) = (now_ms(), address.to_canonical());
+        let hash = self.key.hash_one((user, device, address, ms / PERIOD_MS));
+        let mark = (hash >> 32) as u32;
+        if self.marks[hash as usize % MARKS].swap(mark, Relaxed) == mark {
+            return;
+        }
+        let agent = head.get(USER_AGENT).map_or(&[][..], |it| it.as_bytes());
+        let agent = String::from_utf8_lossy(&agent[..agent.len().min(LONGEST_AGENT_BYTES)]);
+        let origin =
+            Origin { device: device.into(), address, user_agent: agent.into(), last_seen_ms: ms };
+        let new = || (ms + rand::random_range(NOTED_AFTER_MS), Vec::new());
+        let mut unnoted = self.unnoted.lock();
+        Origin::merge(&mut unnoted.entry(user.into()).or_insert_with(new).1, [origin]);
+    }
+
+    fn of(&self, user: &UserId) -> Vec<Origin> {
+        self.unnoted.lock().get(user).map(|it| it.1.clone()).unwrap_or_default()
+    }
+
+    fn due(&self, now_ms: u64) -> Vec<NoteOrigins> {
+        let unnoted = self.unnoted.lock();
+        let due = unnoted.iter().filter(|(_, (due_ms, _))| *due_ms <= now_ms);
+        due.map(|(user, it)| NoteOrigins { user: user.clone(), origins: it.1.clone() }).collect()
+    }
+
+    /// A user who has been seen again meanwhile stays due.
+    fn forget(&self, NoteOrigins { user, origins }: &NoteOrigins) {
+        let mut unnoted = self.unnoted.lock();
+        if unnoted.get(user).is_some_and(|it| it.1 == *origins) {
+            unnoted.remove(user);
+        }
+    }
+}
+
+/// Runs until the network closes. A note that fails waits for the next round.
+pub fn keep_origins(ctx: Ctx) {
+    let (network, asked) = (ctx.cluster.network().clone(), ctx.clone());
+    network.on(move |RecallOrigins(user)| ready(asked.origins.of(&user)));
+    network.spawn(async move {
+        let Services { cluster, origins, .. } = &*ctx;
+        loop {
+            tokio::time::sleep(PAUSE_BETWEEN_ROUNDS).await;
+            for note in origins.due(now_ms()) {
+                if !cluster.is_down(cluster.partition_of(note.user.as_str()))
+                    && (cluster.format() < SINCE || cluster.write(note.clone()).await.is_ok())
+                {
+                    origins.forget(&note);
+                }
+            }
+        }
+    });
+}
+
+impl Services {
+    /// Newest first. Any worker may have served the user, so each that runs is asked.
+    pub async fn origins_of(&self, user: &UserId) -> Result<Vec<Origin>> {
+        let (map, network) = (self.cluster.map(), self.cluster.network());
+        let workers = map.nodes.values().filter(|it| it.live && it.roles.contains(&Role::Sync));
+        let ask =
+            |address| network.call_unless_silent(address, RecallOrigins(user.into()), SILENCE);
+        let recalled = join_all(Vec::from_iter(workers.map(|it| ask(&it.address)))).await;
+        // After the workers, since they forget what they have noted.
+        let mut all = match self.cluster.format() >= SINCE {
+            true => self.read(ListOrigins { user: user.into() }).await?,
+            false => Vec::new(),
+        };
+        Origin::merge(&mut all, recalled.into_iter().flatten().flatten());
+        Ok(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_is_due_within_a_day_with_a_bounded_note_that_a_new_address_outlasts() {
+        let (origins, ann) = (Origins::default(), ruma::user_id!("@ann:a"));
+        let head = HeaderMap::from_iter([(USER_AGENT, "x".repeat(9000).try_into().unwrap())]);
+        let see = |host: u8| origins.see(ann, "PHONE".into(), [192, 0, 2, host].into(), &head);
+        [1, 1, 2].into_iter().for_each(see);
+        assert!(origins.due(now_ms()).is_empty());
+        let due = || origins.due(now_ms() + NOTED_AFTER_MS.end).pop().unwrap();
+        let first = due();
+        assert_eq!((first.origins.len(), first.origins[0].user_agent.len()), (2, 160));
+        (3..200).for_each(see);
+        origins.forget(&first);
+        assert_eq!(origins.of(ann).len(), Origin::MOST_KEPT);
+        origins.forget(&due());
+        assert_eq!(origins.of(ann), []);
+    }
+}

@@ -1,0 +1,153 @@
+//! [Server notices](https://spec.matrix.org/v1.16/client-server-api/#server-notices): each user has a room in which
+//! only the server speaks.
+//!
+//! That room's id follows from the user's, so nothing records it, and any attempt makes or finds the same one.
+
+use halyard_http::{Ctx, Services};
+use halyard_model::{AccountData, Error, Json, Membership, Result, Transaction};
+use halyard_protocol::{
+    accounts::{AccountFacts, DescribeAccounts, GetAccountData, SetAccountData, name_in_use},
+    history::RoomOf,
+    operating::SendNotice,
+    rooms::{Draft, ImportRoom, SendEvent},
+    sign_on::{CreateAccountFor, ExternalId},
+};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId,
+    UInt, UserId,
+    api::client::room::create_room::v3::{Request, RoomPreset},
+};
+use serde_json::{Value, json};
+
+use crate::{create::create_event_from, membership::MemberChange, new_room::NewRoom};
+
+const NAME: &str = "Server notices";
+const TAG: &str = "m.server_notice";
+const NAMES_TRIED: usize = 100;
+
+/// For `halyard admin`, which cannot sign events.
+pub fn serve_notices(ctx: &Ctx) {
+    let asked = ctx.clone();
+    ctx.cluster.network().on(move |notice: SendNotice| {
+        let ctx = asked.clone();
+        async move { send_notice(&ctx, notice).await }
+    });
+}
+
+pub async fn send_notice(services: &Services, notice: SendNotice) -> Result<OwnedEventId> {
+    let SendNotice { user, id, kind, state_key, content } = notice;
+    let account = facts(services, &user).await?.filter(|it| !it.is_deactivated());
+    let account = account.ok_or_else(|| Error::not_found(format!("{user} has no open account")))?;
+    let sender = sender(services).await?;
+    if sender.user == user {
+        return Err(Error::not_found(format!("{user} sends the notices")));
+    }
+    let room = room_for(services, &sender, account).await?;
+    tag(services, &user, &room).await?;
+    let draft = Draft { sender: sender.user, kind, state_key, content };
+    let transaction = Some(Transaction { device: "NOTICES".into(), id });
+    services.cluster.write(SendEvent { transaction, ..SendEvent::new(room, draft) }).await
+}
+
+async fn facts(services: &Services, user: &UserId) -> Result<Option<AccountFacts>> {
+    let log = services.feed.fresh().await?;
+    Ok(services
+        .cluster
+        .read_each(&log, vec![user.to_owned()], DescribeAccounts)
+        .await?
+        .pop()
+        .flatten())
+}
+
+/// An account that has no password and no link, so nobody can log in to it. Its name is the first of a series
+/// that was nobody's. No name is ever free again, so every worker finds the same.
+async fn sender(services: &Services) -> Result<AccountFacts> {
+    for nth in 1..=NAMES_TRIED {
+        let number = if nth == 1 { String::new() } else { nth.to_string() };
+        let user = format!("@_server{number}:{}", services.server_name);
+        let user = OwnedUserId::try_from(user).map_err(Error::invalid_param)?;
+        if services.bridges.registry().await?.all().any(|it| it.reserves_user(&user)) {
+            continue;
+        }
+        let (id, display_name) = (ExternalId::new(NAME, ""), Some(NAME.into()));
+        match services
+            .cluster
+            .write(CreateAccountFor { user: user.clone(), id, display_name })
+            .await
+        {
+            Err(error) if error == name_in_use(&user) => continue,
+            made => made?,
+        }
+        if let Some(account) = facts(services, &user).await?.filter(|it| !it.is_deactivated()) {
+            return Ok(account);
+        }
+    }
+    Err(Error::forbidden("Every name that could send notices is taken"))
+}
+
+/// The user is joined to it afterwards, also if they had left.
+async fn room_for(
+    services: &Services,
+    sender: &AccountFacts,
+    to: AccountFacts,
+) -> Result<OwnedRoomId> {
+    let mut request = Request::new();
+    (request.name, request.preset) = (Some(NAME.into()), Some(RoomPreset::PrivateChat));
+    // Whatever goes into the first event must stay, or each user would get a second room.
+    request.room_version = Some(RoomVersionId::V12);
+    request.creation_content = Some((&Json::of(&json!({"m.federate": false}))).into());
+    request.power_level_content_override = Some((&Json::of(&json!({"users_default": -10}))).into());
+    let new_room = NewRoom::new(&request, &sender.user)?;
+    let nonce = services.sign_on.lasting_seal.digest(&format!("notices for {}", to.user));
+    let made_at = UInt::new_saturating(sender.created_ts.unwrap_or_default());
+    let (room, create) = create_event_from(
+        services,
+        &new_room,
+        &format!("{nonce:x}"),
+        MilliSecondsSinceUnixEpoch(made_at),
+    )?;
+
+    let join = |it: &AccountFacts| {
+        MemberChange::own(&it.user, Membership::Join, None).draft_with(it.profile.clone())
+    };
+    let invite = MemberChange {
+        sender: &sender.user,
+        ..MemberChange::own(&to.user, Membership::Invite, None)
+    };
+    let entry = [invite.draft_with(to.profile.clone()), join(&to)];
+    let standing = services.read(RoomOf { room: room.clone(), user: to.user.clone() }).await?;
+    match standing.map(|it| it.membership()) {
+        Some(Some(Membership::Join)) => {}
+        Some(_) => {
+            for draft in entry {
+                services.cluster.write(SendEvent::new(room.clone(), draft)).await?;
+            }
+        }
+        None => {
+            let drafts = [new_room.drafts(join(sender).content, None)?, entry.into()].concat();
+            let version = new_room.version;
+            let import = ImportRoom { room: room.clone(), version, create, drafts, alias: None };
+            services.cluster.import(vec![import]).await?.remove(0)?;
+        }
+    }
+    Ok(room)
+}
+
+/// Clients put such a room in a section of its own.
+async fn tag(services: &Services, user: &UserId, room: &RoomId) -> Result<()> {
+    let (user, room, kind) = (user.to_owned(), Some(room.to_owned()), "m.tag".to_owned());
+    let own = GetAccountData { user: user.clone(), room: room.clone(), kind: kind.clone() };
+    let own =
+        services.read(own).await?.and_then(|it| serde_json::from_str::<Value>(it.as_str()).ok());
+    let mut tags = own.and_then(|it| it["tags"].as_object().cloned()).unwrap_or_default();
+    if tags.contains_key(TAG) {
+        return Ok(());
+    }
+    tags.insert(TAG.into(), json!({}));
+    let content = Json::of(&json!({ "tags": tags }));
+    services
+        .cluster
+        .write(SetAccountData { user, data: AccountData { room, kind, content } })
+        .await
+        .map(drop)
+}
