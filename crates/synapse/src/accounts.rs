@@ -14,6 +14,7 @@ use std::{
 
 use anyhow::Result;
 use futures::future::try_join_all;
+use halyard_http::moved_tokens;
 use halyard_model::{AccessToken, Json, Session, now_ms};
 use halyard_protocol::{
     accounts::{AccountStatus, LoadAccounts, Profile},
@@ -72,13 +73,17 @@ struct Account<'a> {
     devices: HashMap<OwnedDeviceId, usize>,
 }
 
-/// The accounts that the cluster has not taken.
-type Refused = Arc<Mutex<HashSet<OwnedUserId>>>;
+/// The accounts that the cluster has taken, each with whether anyone can log in to it. Any other name may
+/// be somebody else's here.
+type Taken = HashMap<OwnedUserId, bool>;
 
 struct Batch<'a> {
     pass: &'a Pass,
     /// The users, as a query's one parameter.
     users: [Parameter; 1],
+    names: Vec<String>,
+    /// Those of Matrix Authentication Service, which do not name their users.
+    nameless_tokens: Vec<(OwnedUserId, String)>,
     accounts: HashMap<OwnedUserId, Account<'a>>,
 }
 
@@ -90,20 +95,25 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     }
     let users = rows.into_iter().map(|(user,)| user).chain(pass.settings.bots.clone());
     let users = users.map(String::from).chain(pass.target.moved("@").await?);
-    let (users, refused) = (Vec::<String>::from_iter(users.unique()), Refused::default());
+    let (users, taken) = (Vec::<String>::from_iter(users.unique()), Arc::<Mutex<Taken>>::default());
     pass.report.advance("accounts", 0, users.len());
     let batches = Vec::from_iter(users.chunks(USERS_A_BATCH).map(Vec::from));
-    pass.for_each(BATCHES_AT_ONCE, batches, |pass, users| copy_batch(pass, users, refused.clone()))
+    pass.for_each(BATCHES_AT_ONCE, batches, |pass, users| copy_batch(pass, users, taken.clone()))
         .await?;
-    let refused = std::mem::take(&mut *refused.lock());
+    let taken = std::mem::take(&mut *taken.lock());
+    // Any pass reports a provider that is missing, so that the last is not the first to.
+    let providers = match &pass.mas {
+        Some(mas) => mas.providers().await?,
+        None => Vec::new(),
+    };
     if pass.is_last {
-        email::copy(pass, &refused).await?;
-        sign_on::copy_links(pass, refused).await?;
+        email::copy(pass, &taken).await?;
+        sign_on::copy_links(pass, &providers, &taken).await?;
     }
     Ok(())
 }
 
-async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, refused: Refused) -> Result<()> {
+async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, taken: Arc<Mutex<Taken>>) -> Result<()> {
     let mut batch = Batch::read(&pass, &users).await?;
     let signatures = batch.signatures().await?;
     batch.add_devices(&signatures).await?;
@@ -116,15 +126,18 @@ async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, refused: Refused) -> Re
     let mut stores = batch.stores().await?;
     let sending = batch.accounts.values_mut().map(|account| {
         let (stores, pass) = (stores.remove(&account.user).unwrap_or_default(), &*pass);
-        let refused = &refused;
+        let taken = &taken;
         async move {
             let sent = account.send_with(pass, stores).await;
-            refused.lock().extend(sent.is_err().then(|| account.user.clone()));
+            taken
+                .lock()
+                .extend(sent.is_ok().then(|| (account.user.clone(), account.may_have_devices)));
             unless_refused(pass, &account.user, sent)
         }
     });
     try_join_all(Vec::from_iter(sending)).await?;
     if pass.is_last {
+        pass.nameless_tokens.lock().append(&mut batch.nameless_tokens);
         batch.compare().await?;
     }
     pass.report.advance("accounts", users.len(), 0);
@@ -169,6 +182,10 @@ impl<'a> Batch<'a> {
             let gone = !is_bot(&user, notes.get(name.as_str()));
             rows.push((user, None, gone, no, no, no, no, None, no, None, None, None, None, None));
         }
+        let mut standings = match &pass.mas {
+            Some(mas) => Some(mas.standings(names).await?),
+            None => None,
+        };
         for row in rows {
             let (
                 user,
@@ -186,6 +203,10 @@ impl<'a> Batch<'a> {
                 keys,
                 bytes,
             ) = row;
+            let standing = standings.as_mut().map(|all| all.remove(&user).unwrap_or_default());
+            let is_closed = is_closed || standing.as_ref().is_some_and(|it| it.is_closed);
+            let is_barred = is_barred || standing.as_ref().is_some_and(|it| it.is_locked);
+            let is_admin = is_admin && standing.is_none();
             let has_expired =
                 pass.settings.accounts_expire && expiry.is_some_and(|it| it < now_ms());
             let status = match is_closed {
@@ -199,6 +220,8 @@ impl<'a> Batch<'a> {
             let password_hash = hash.zip(pass.settings.pepper.as_ref()).map(|(hash, pepper)| {
                 if pepper.is_empty() { hash } else { format!("{hash} {pepper}") }
             });
+            let password_hash =
+                standing.map_or(password_hash, |it| it.password_hash.filter(|_| may_have_devices));
             let mut account = Account {
                 notes: notes.remove(user.as_str()).unwrap_or_default(),
                 steps: pass.target.steps_for(&user),
@@ -232,18 +255,26 @@ impl<'a> Batch<'a> {
             }
             accounts.insert(user, account);
         }
-        Ok(Self { pass, users, accounts })
+        Ok(Self { pass, users, names: names.into(), nameless_tokens: Vec::new(), accounts })
     }
 
     /// A device has one session here, so it keeps its newest token.
-    async fn tokens(&self) -> Result<HashMap<(OwnedUserId, OwnedDeviceId), [u8; 32]>> {
+    async fn tokens(&mut self) -> Result<HashMap<(OwnedUserId, OwnedDeviceId), [u8; 32]>> {
         type Row = (OwnedUserId, Option<OwnedDeviceId>, String, Option<u64>, bool);
-        let (Pass { database, report, settings, .. }, mut tokens) = (self.pass, HashMap::new());
-        for (user, device, token, expiry, is_puppet) in
-            database.rows::<Row>(TOKENS, &self.users).await?
-        {
-            let names_user =
-                AccessToken::user_of_foreign(&token, &settings.server_name).as_ref() == Some(&user);
+        let (Pass { database, mas, report, settings, .. }, mut tokens) =
+            (self.pass, HashMap::new());
+        let rows = match mas {
+            Some(mas) => {
+                let all = mas.access_tokens(&self.names).await?.into_iter();
+                all.map(|it| (it.user, it.device, it.text, it.expires_ts, false)).collect()
+            }
+            None => database.rows::<Row>(TOKENS, &self.users).await?,
+        };
+        for (user, device, token, expiry, is_puppet) in rows {
+            let is_nameless = mas.is_some() && moved_tokens::is_nameless(&token);
+            let names_user = is_nameless
+                || AccessToken::user_of_foreign(&token, &settings.server_name).as_ref()
+                    == Some(&user);
             let is_open = self.accounts.get(&user).is_some_and(|it| it.may_have_devices);
             let Some(device) = device.filter(|_| names_user && is_open && !is_puppet) else {
                 report.left_behind(
@@ -253,6 +284,7 @@ impl<'a> Batch<'a> {
                 continue;
             };
             let hash = Session::hash_until(AccessToken::hash(&token), expiry);
+            self.nameless_tokens.extend(is_nameless.then(|| (user.clone(), token)));
             if expiry.is_some_and(|it| it < now_ms()) {
                 report.left_behind("access tokens that have expired", 1);
             } else if tokens.insert((user, device), hash).is_some() {

@@ -20,7 +20,7 @@ const CONNECTIONS: usize = 8;
 const OTHER_WRITERS: &str = "SELECT CAST(usename AS TEXT), count(*) FROM pg_stat_activity
     WHERE datname = current_database() AND application_name <> $1
     AND COALESCE(backend_type, 'client backend') = 'client backend'
-    AND has_table_privilege(usesysid, 'events', 'INSERT') GROUP BY 1 ORDER BY 1";
+    AND has_table_privilege(usesysid, $2, 'INSERT') GROUP BY 1 ORDER BY 1";
 
 #[derive(Clone)]
 pub enum Address {
@@ -34,6 +34,8 @@ enum Connection {
 }
 
 pub struct Database {
+    /// For messages.
+    whose: &'static str,
     address: Address,
     idle: Mutex<Vec<Connection>>,
     turns: Semaphore,
@@ -43,19 +45,19 @@ pub struct Database {
 }
 
 impl Database {
-    pub fn new(address: Address, report: Arc<Report>) -> Self {
+    pub fn new(whose: &'static str, address: Address, report: Arc<Report>) -> Self {
         let (idle, probed) = Default::default();
-        Self { address, idle, turns: Semaphore::new(CONNECTIONS), probed, report }
+        Self { whose, address, idle, turns: Semaphore::new(CONNECTIONS), probed, report }
     }
 
     pub fn may_have_workers(&self) -> bool {
         matches!(self.address, Address::Postgres(_))
     }
 
-    /// Describes who else has the database open and may write to it, however idle they are.
-    pub async fn other_writers(&self) -> Result<Vec<String>> {
+    /// Describes who else has the database open and may write to `table`, however idle they are.
+    pub async fn other_writers(&self, table: &str) -> Result<Vec<String>> {
         let Address::Sqlite(path) = &self.address else {
-            let ours = [Parameter::text(postgres::APPLICATION_NAME)];
+            let ours = [postgres::APPLICATION_NAME, table].map(Parameter::text);
             let roles: Vec<(String, i64)> = self.rows(OTHER_WRITERS, &ours).await?;
             let describe = |(role, count)| format!("{count} connections of the role {role}");
             return Ok(roles.into_iter().map(describe).collect());
@@ -69,7 +71,8 @@ impl Database {
     /// A row that does not have the type `R` is reported by its first column, which must be no secret.
     pub async fn rows<R: FromRow>(&self, sql: &str, parameters: &[Parameter]) -> Result<Vec<R>> {
         let rows = self.cells(sql, parameters).await?;
-        let rows = rows.with_context(|| format!("cannot read Synapse's table {}", table(sql)))?;
+        let rows =
+            rows.with_context(|| format!("cannot read {}'s table {}", self.whose, table(sql)))?;
         let sound = rows.into_iter().filter_map(|row| {
             let name = row[0].clone();
             let damaged = |why: &_| self.report.damaged(format!("{}, at {name}", table(sql)), why);
@@ -90,7 +93,13 @@ impl Database {
         let idle = self.idle.lock().pop();
         let mut connection = match (idle, &self.address) {
             (Some(idle), _) => idle,
-            (None, Address::Postgres(address)) => Connection::Postgres(address.connect().await?),
+            (None, Address::Postgres(address)) => {
+                let connected = address.connect().await;
+                Connection::Postgres(
+                    connected
+                        .with_context(|| format!("cannot connect to {}'s database", self.whose))?,
+                )
+            }
             (None, Address::Sqlite(file)) => Connection::Sqlite(sqlite::open(file)?),
         };
         let rows = match &mut connection {

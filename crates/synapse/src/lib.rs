@@ -19,6 +19,7 @@ mod accounts;
 mod database;
 mod entries;
 mod files;
+mod mas;
 mod names;
 mod pushers;
 mod report;
@@ -39,7 +40,7 @@ use ruma::UserId;
 use tokio::task::JoinSet;
 
 use crate::{database::Database, target::Target};
-pub use crate::{report::Report, settings::Settings};
+pub use crate::{mas::settings::Settings as MasSettings, report::Report, settings::Settings};
 
 /// The owner of the notes on the move as a whole.
 const MOVE: &str = "the move";
@@ -60,10 +61,13 @@ pub enum Stage {
 struct Pass {
     settings: Settings,
     database: Database,
+    mas: Option<mas::Service>,
     target: Target,
     report: Arc<Report>,
     is_last: bool,
     ending: rooms::Ending,
+    /// Gathered from the accounts in a last pass, which links each to its user.
+    nameless_tokens: parking_lot::Mutex<Vec<(ruma::OwnedUserId, String)>>,
 }
 
 /// Reads all that a move would, and writes nothing.
@@ -97,8 +101,7 @@ pub async fn import(
     target.whole_since = whole_since.await?;
     target.pass = now_ms().max(notes.get(PASS).map_or(0, |last| *last as u64 + 1));
     let pass = Pass::open(settings, target, stage != Stage::Ahead).await?;
-    let before =
-        if pass.is_last { Some(schema::require_rest(&pass.database).await?) } else { None };
+    let before = if pass.is_last { Some(schema::require_rest(&pass).await?) } else { None };
     let mut whole = pass.target.steps_for(MOVE);
     let begun = [(PASS, pass.target.pass as i64), (BEGUN_IN, FORMAT.0.into())];
     whole.take((), begun.map(|(name, value)| (name.into(), Some(value))).into()).await?;
@@ -106,7 +109,7 @@ pub async fn import(
     pass.copy_all().await?;
     if let Stage::Last { accepts_damage } = stage {
         ensure!(
-            before == Some(schema::require_rest(&pass.database).await?),
+            before == Some(schema::require_rest(&pass).await?),
             "Synapse's database changed during the last pass. Stop Synapse, and run this again"
         );
         let may_end = || accepts_damage || !pass.report.has_damage();
@@ -128,15 +131,29 @@ pub async fn import(
 impl Pass {
     async fn open(settings: Settings, target: Target, is_last: bool) -> Result<Arc<Self>> {
         let report = Arc::new(Report::new(settings.features.clone()));
-        let database = Database::new(settings.database.clone(), report.clone());
+        let database = Database::new("Synapse", settings.database.clone(), report.clone());
         schema::require_known(&database).await?;
+        let mut mas = None;
+        if let Some(service) = settings.mas.clone() {
+            ensure!(
+                target
+                    .cluster
+                    .as_ref()
+                    .is_none_or(|it| it.format() >= halyard_protocol::email::SINCE),
+                "a move from {} works after `halyard admin finalize`",
+                mas::NAME
+            );
+            mas = Some(mas::Service::open(service, &settings.server_name, report.clone()).await?);
+        }
         Ok(Arc::new(Self {
             settings,
             database,
+            mas,
             target,
             report,
             is_last,
             ending: Default::default(),
+            nameless_tokens: Default::default(),
         }))
     }
 

@@ -55,9 +55,9 @@ pub async fn require_known(database: &Database) -> Result<()> {
     Ok(())
 }
 
-/// Fails if Synapse is seen to run. What it returns stays the same while Synapse does not.
-pub async fn require_rest(database: &Database) -> Result<Vec<i64>> {
-    let others = database.other_writers().await?;
+/// Fails if Synapse or its service is seen to run. What it returns stays the same while neither does.
+pub async fn require_rest(Pass { database, mas, .. }: &Pass) -> Result<Vec<i64>> {
+    let others = database.other_writers("events").await?;
     ensure!(
         others.is_empty(),
         "Synapse's database is in use by {}. Stop Synapse and all its workers, and whatever else \
@@ -68,6 +68,9 @@ pub async fn require_rest(database: &Database) -> Result<Vec<i64>> {
     for sign in SIGNS_OF_LIFE {
         signs.push(database.number(&format!("SELECT {sign}"), &[]).await?);
     }
+    if let Some(mas) = mas {
+        signs.extend(mas.require_rest().await?);
+    }
     Ok(signs)
 }
 
@@ -75,6 +78,9 @@ pub async fn list_left_behind(pass: &Pass) -> Result<()> {
     for (what, rows) in LEFT_BEHIND {
         let count = pass.database.number(&format!("SELECT count(*) FROM {rows}"), &[]).await?;
         pass.report.left_behind(what, count as usize);
+    }
+    if let Some(mas) = &pass.mas {
+        mas.list_left_behind(pass).await?;
     }
     Ok(())
 }

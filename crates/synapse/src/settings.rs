@@ -14,7 +14,10 @@ use itertools::Itertools;
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId, serde::Base64};
 use serde_norway::Value;
 
-use crate::database::{Address, postgres};
+use crate::{
+    MasSettings,
+    database::{Address, postgres},
+};
 
 /// Users would miss what these turn on, so the report names each that is set.
 const FEATURES: [&str; 21] = [
@@ -44,6 +47,8 @@ const FEATURES: [&str; 21] = [
 pub struct Settings {
     pub server_name: OwnedServerName,
     pub(crate) database: Address,
+    /// Present if Synapse leaves logins to Matrix Authentication Service.
+    pub(crate) mas: Option<MasSettings>,
     pub(crate) media_folder: PathBuf,
     /// The public halves, in force until now or until they expired.
     pub(crate) keys: Vec<ServerKey>,
@@ -60,7 +65,7 @@ pub struct Settings {
 
 impl Settings {
     /// Each path is a file, or a folder of `.yaml` files. A later file's setting replaces an earlier one's.
-    pub fn read(paths: &[PathBuf]) -> Result<Self> {
+    pub fn read(paths: &[PathBuf], mas: Option<MasSettings>) -> Result<Self> {
         let files: Vec<_> = paths.iter().map(|path| files_at(path)).flatten_ok().try_collect()?;
         let mut all = Value::Null;
         for file in &files {
@@ -70,18 +75,23 @@ impl Settings {
         }
         all.apply_merge()?;
         let first = files.first().context("there is no .yaml file in that folder")?;
-        Self::of(&all, first.parent().unwrap_or(Path::new(".")))
+        Self::of(&all, first.parent().unwrap_or(Path::new(".")), mas)
             .with_context(|| format!("in {}", paths.iter().map(|it| it.display()).format(" and ")))
     }
 
     /// Relative paths start at `home`.
-    fn of(all: &Value, home: &Path) -> Result<Self> {
+    fn of(all: &Value, home: &Path, mas: Option<MasSettings>) -> Result<Self> {
         let delegations =
             [&all["matrix_authentication_service"], &all["experimental_features"]["msc3861"]];
+        let delegates = delegations.iter().any(|it| switch(&it["enabled"]) == Some(true));
         ensure!(
-            delegations.iter().all(|it| switch(&it["enabled"]) != Some(true)),
-            "this Synapse keeps its accounts in Matrix Authentication Service. Their passwords and \
-             sessions are in that service's database, which Halyard cannot read, so nobody could log in"
+            mas.is_some() || !delegates,
+            "this Synapse keeps its passwords and sessions in Matrix Authentication Service. Give \
+             that service's configuration with --mas-config"
+        );
+        ensure!(
+            mas.is_none() || delegates,
+            "this Synapse does not use Matrix Authentication Service, so leave --mas-config out"
         );
         ensure!(
             all["databases"].is_null(),
@@ -124,6 +134,7 @@ impl Settings {
             bots,
             unread_bridges,
             database,
+            mas,
             media_folder: path(&all["media_store_path"], "media_store"),
             keys: current.chain(old).try_collect()?,
             pepper: has_passwords.then(|| text(&passwords["pepper"]).unwrap_or_default()),
@@ -152,7 +163,7 @@ fn is_on(name: &str, value: &Value) -> bool {
     }
 }
 
-fn read(file: &Path) -> Result<String> {
+pub(crate) fn read(file: &Path) -> Result<String> {
     fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
 }
 
@@ -210,7 +221,7 @@ mod tests {
     fn with(more: &str) -> Result<Settings> {
         let key = "ed25519 a_1 YJDBA9Xnr2sVqXD9Vj7XVUnmFZcZrlw8Md7kMW+3XA1";
         let yaml = format!("server_name: a.test\nsigning_key: {key}\n{more}");
-        Settings::of(&serde_norway::from_str(&yaml)?, Path::new("/srv"))
+        Settings::of(&serde_norway::from_str(&yaml)?, Path::new("/srv"), None)
     }
 
     #[test]

@@ -41,7 +41,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
-pub use passwords::hash as hash_password;
+pub use passwords::{hash as hash_password, peppered};
 pub use profiles::{checked as checked_profile_field, of_invitee as profile_of_invitee};
 pub use reauthentication::require_password;
 pub use registration::{

@@ -1,4 +1,4 @@
-//! Hashes and checks passwords with Argon2id. An imported account may bring a bcrypt hash instead.
+//! Hashes and checks passwords with Argon2id. An imported account may bring a bcrypt or PBKDF2 hash instead.
 //!
 //! Each hash takes 19 MiB and tens of milliseconds, so it runs off the async threads, on at most
 //! half of the cores. A flood of logins is refused rather than left to starve sync.
@@ -9,6 +9,8 @@ use argon2::{
     ARGON2ID_IDENT, Argon2, Params,
     password_hash::{PasswordHasher, PasswordVerifier, phc::PasswordHash},
 };
+use aws_lc_rs::pbkdf2;
+use base64::{Engine, engine::general_purpose::STANDARD};
 use halyard_model::{Error, Result};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use tokio::sync::Semaphore;
@@ -48,16 +50,39 @@ fn verify_now(password: &str, hash: Option<&str>) -> bool {
         std::hint::black_box(hash_now(password));
         return false;
     };
+    // Synapse's pepper follows its hash as text.
+    let (hash, pepper) = match (hash.split_once(' '), hash.split_once('\t')) {
+        (Some((hash, pepper)), _) => (hash, pepper.into()),
+        (None, Some((hash, pepper))) => (hash, STANDARD.decode(pepper).unwrap_or_default()),
+        (None, None) => (hash, Vec::new()),
+    };
+    let with_pepper = [password.as_bytes(), &pepper].concat();
     match PasswordHash::new(hash) {
         Ok(hash) if hash.algorithm == ARGON2ID_IDENT => {
-            Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
+            let argon2 = Argon2::new_with_secret(
+                &pepper,
+                Default::default(),
+                Default::default(),
+                Params::default(),
+            );
+            argon2.is_ok_and(|it| it.verify_password(password.as_bytes(), &hash).is_ok())
         }
-        _ => {
-            // Synapse's pepper, which it appended to each password, follows a hash that was moved in.
-            let (hash, pepper) = hash.split_once(' ').unwrap_or((hash, ""));
-            bcrypt::verify([password, pepper].concat(), hash).unwrap_or(false)
+        Ok(hash) if hash.algorithm.as_str() == "pbkdf2-sha256" => {
+            verify_pbkdf2(&with_pepper, &hash).is_some()
         }
+        _ => bcrypt::verify(with_pepper, hash).unwrap_or(false),
     }
+}
+
+fn verify_pbkdf2(password: &[u8], hash: &PasswordHash) -> Option<()> {
+    let rounds = hash.params.get_decimal("i")?.try_into().ok()?;
+    pbkdf2::verify(pbkdf2::PBKDF2_HMAC_SHA256, rounds, &hash.salt?, password, hash.hash?.as_bytes())
+        .ok()
+}
+
+/// Another server's hash as it is stored here. A pepper may be any bytes, and the result has one line.
+pub fn peppered(hash: String, pepper: &[u8]) -> String {
+    if pepper.is_empty() { hash } else { format!("{hash}\t{}", STANDARD.encode(pepper)) }
 }
 
 /// Refuses a hash made elsewhere that [`verify`] could not check, or not in reasonable time.

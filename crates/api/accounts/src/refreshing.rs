@@ -6,19 +6,22 @@
 
 use halyard_http::{
     ApiResult, Connection, Ctx, Extract, Incoming, Open, Routes, Services,
+    moved_tokens::{self, LEGACY_REFRESH, OAUTH_REFRESH},
     sign_on::{Envelope, parse_token},
 };
 use halyard_model::{AccessToken, Added, Life, Result, Session, now_ms};
 use halyard_protocol::sign_on::{
-    Lineage, Refresh, RefreshForeign, Renew, Revoke, SessionOf, spent_refresh_token,
+    Lineage, ReadLink, Refresh, RefreshForeign, Renew, Revoke, SessionOf, spent_refresh_token,
 };
 use ruma::{OwnedDeviceId, UserId, api::client::session::refresh_token};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, time::Duration};
+use std::{net::IpAddr, ops::Range, time::Duration};
 use tokio::time::timeout;
 
 /// A worker that is silent for longer may still take a message under the old token, until its date.
 const WORKERS_AWAITED_FOR: Duration = Duration::from_secs(2);
+
+const SYNAPSES: &str = "syr_";
 
 /// Tells OAuth's clients apart. `None` stands for the legacy API.
 pub type ClientTag = Option<u128>;
@@ -128,12 +131,7 @@ async fn refresh_legacy(
     ctx: Ctx,
     Request(connection, Open { address, body }): Request,
 ) -> ApiResult<refresh_token::v3::Response> {
-    let tokens = if body.refresh_token.starts_with("syr_") {
-        ctx.write_limiter.check_address(address)?;
-        refresh_foreign(&ctx, &body.refresh_token).await?
-    } else {
-        refresh(&ctx, &body.refresh_token, None, connection).await?
-    };
+    let tokens = refresh(&ctx, address, &body.refresh_token, None, connection).await?;
     let mut response = refresh_token::v3::Response::new(tokens.access);
     (response.refresh_token, response.expires_in_ms) = (tokens.refresh, tokens.expires_in);
     Ok(response)
@@ -141,10 +139,17 @@ async fn refresh_legacy(
 
 pub async fn refresh(
     services: &Services,
+    from: IpAddr,
     text: &str,
     client: ClientTag,
     connection: Option<Connection>,
 ) -> Result<Tokens> {
+    let foreign: &[_] =
+        if client.is_some() { &[OAUTH_REFRESH] } else { &[SYNAPSES, LEGACY_REFRESH] };
+    if foreign.iter().any(|start| text.starts_with(start)) {
+        services.write_limiter.check_address(from)?;
+        return refresh_foreign(services, text, client).await;
+    }
     let given = RefreshToken::open(services, text).filter(|given| given.client == client);
     let given = given.ok_or_else(AccessToken::unknown)?;
     let AccessToken { user, hash: token_hash, .. } = given.own()?;
@@ -179,14 +184,16 @@ pub async fn end_replayed(
     services.cluster.write(revoke).await
 }
 
-/// The new session's token follows from Synapse's refresh token, so that a late repeat of the
+/// The new session's token follows from the old server's refresh token, so that a late repeat of the
 /// request does not replace it.
-async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
-    let user =
-        AccessToken::user_of_foreign(&text.replacen("syr_", "syt_", 1), &services.server_name);
+async fn refresh_foreign(services: &Services, text: &str, client: ClientTag) -> Result<Tokens> {
+    let user = match text.strip_prefix(SYNAPSES) {
+        Some(rest) => AccessToken::user_of_foreign(&format!("syt_{rest}"), &services.server_name),
+        None => services.read(ReadLink { id: moved_tokens::link_of(text) }).await?,
+    };
     let user = user.ok_or_else(AccessToken::foreign)?;
     let (secret, ts) = (services.sign_on.lasting_seal.digest(text), now_ms());
-    let first = RefreshToken::first(AccessToken::issue(&user, secret), secret, "".into(), None);
+    let first = RefreshToken::first(AccessToken::issue(&user, secret), secret, "".into(), client);
     let (refresh_hash, token_hash) = (AccessToken::hash(text), AccessToken::hash(&first.token));
     let command = RefreshForeign { user: user.clone(), refresh_hash, token_hash, ts };
     let device = services.cluster.write(command).await?;
@@ -194,7 +201,17 @@ async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
 }
 
 /// Ends the session of an access token or a refresh token. Any other text is passed over.
-pub async fn revoke(services: &Services, text: &str) -> Result<()> {
+pub async fn revoke(services: &Services, from: IpAddr, text: &str) -> Result<()> {
+    moved_tokens::learn(services, from, text).await?;
+    // Only a refresh finds the device of one that was moved in.
+    let renewed = match text.starts_with(OAUTH_REFRESH) {
+        true => match refresh_foreign(services, text, None).await {
+            Err(error) if error.is_refusal() => return Ok(()),
+            tokens => Some(tokens?.access),
+        },
+        false => None,
+    };
+    let text = renewed.as_deref().unwrap_or(text);
     let own = RefreshToken::open(services, text).map(|given| given.token);
     let Ok(token) = parse_token(own.as_deref().unwrap_or(text)) else { return Ok(()) };
     // It can end no later session, and an app that is closing may not wait for the answer.

@@ -16,6 +16,7 @@ mod extract;
 mod interactive_auth;
 mod limiter;
 mod message;
+pub mod moved_tokens;
 mod ordering;
 mod origins;
 mod quota;

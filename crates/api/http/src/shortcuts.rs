@@ -2,7 +2,7 @@
 //!
 //! It takes only a request that is whole, plain and small. Any other goes the long way, to the same handler.
 
-use std::{any::TypeId, pin::Pin, sync::Arc, time::Duration};
+use std::{any::TypeId, borrow::Cow, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Method, StatusCode, header::AUTHORIZATION};
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     ApiResult, Connection, Ctx, Incoming, Refusal, Tally, access_token, admission::is_signal,
-    body::Charge,
+    body::Charge, extract::token_text, moved_tokens,
 };
 
 /// Typing, receipts and markers are most of the writes, and no user waits for their answers.
@@ -83,6 +83,10 @@ impl Shortcuts {
             *request.uri_mut() = plain.target.parse().ok()?;
         }
         let token = access_token(plain.authorization, query);
+        let is_moved = |text: Cow<str>| moved_tokens::is_to_be_learnt(&text);
+        if token.is_err() && token_text(plain.authorization, query).is_ok_and(is_moved) {
+            return None;
+        }
         if let (Err(_), Some(header)) = (&token, plain.authorization) {
             // It may be a bridge's.
             request.headers_mut().insert(AUTHORIZATION, header.try_into().ok()?);

@@ -12,7 +12,7 @@ use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use ruma::UserId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Seal, Services};
+use crate::{Seal, Services, moved_tokens};
 
 /// A process is one node, and so has one secret.
 static LASTING_SEAL: OnceLock<Seal> = OnceLock::new();
@@ -103,6 +103,6 @@ pub fn parse_token(text: &str) -> Result<AccessToken> {
                 ..own
             })
         }
-        None => AccessToken::parse(text),
+        None => AccessToken::parse(text).or_else(|error| moved_tokens::parse(text).ok_or(error)),
     }
 }

@@ -30,8 +30,11 @@ mod well_known;
 
 use std::time::Duration;
 
-use axum::{Router, middleware::map_response};
-use halyard_http::{Ctx, Routes, count_routed};
+use axum::{
+    Router,
+    middleware::{map_request_with_state, map_response},
+};
+use halyard_http::{Ctx, Routes, count_routed, moved_tokens::learn_routed};
 use halyard_media::Media;
 use http::{HeaderMap, Method, header};
 use tokio_util::sync::CancellationToken;
@@ -87,7 +90,8 @@ fn router(
         .merge(well_known::routes(ctx.clone()))
         .merge(sliding::route(ctx.clone(), draining))
         .merge(shards::route(ctx.clone()))
-        .merge(about::health(ctx))
+        .merge(about::health(ctx.clone()))
+        .layer(map_request_with_state(ctx, learn_routed))
         .layer(map_response(count_routed))
         .layer(gzip)
         .layer(cors)

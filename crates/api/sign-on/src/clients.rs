@@ -12,7 +12,7 @@ use serde_json::json;
 use url::Url;
 
 use crate::{
-    oauth::{CODE_GRANT, GRANTS},
+    oauth::{CODE_GRANT, GRANTS, REFRESH_GRANT},
     visit::{Visit, refusal},
 };
 
@@ -119,6 +119,7 @@ fn is_of_app(uri: &str, host: &str) -> bool {
 impl Client {
     pub fn open(visit: &Visit, id: &str, grant: &str) -> Result<Self> {
         let client: Option<Self> = visit.ctx.sign_on.lasting_seal.open("client", id);
+        let client = client.or_else(|| Self::moved(visit, id).filter(|_| grant == REFRESH_GRANT));
         let unknown = || Error::refused(401, "invalid_client", "The app is not registered here");
         let client = client.ok_or_else(unknown)?;
         match GRANTS.iter().position(|it| *it == grant) {
@@ -126,6 +127,18 @@ impl Client {
             Some(_) => Err(refusal("unauthorized_client", "The app has not registered this grant")),
             None => Err(refusal("unsupported_grant_type", "There is no such grant")),
         }
+    }
+
+    /// One that registered with Matrix Authentication Service, whose ids are ULIDs. It can keep up the
+    /// sessions that a move has brought, and registers anew for a login.
+    fn moved(visit: &Visit, id: &str) -> Option<Self> {
+        (id.len() == 26 && id.bytes().all(|it| it.is_ascii_alphanumeric())).then(|| Self {
+            tag: visit.ctx.sign_on.lasting_seal.digest(&format!("moved client {id}")),
+            name: String::new(),
+            host: String::new(),
+            redirects: Vec::new(),
+            grants: GRANTS.map(|it| it == REFRESH_GRANT),
+        })
     }
 
     /// An app that listens on loopback may choose any port.

@@ -23,7 +23,8 @@ use crate::{
 
 pub const CODE_GRANT: &str = "authorization_code";
 pub const DEVICE_GRANT: &str = "urn:ietf:params:oauth:grant-type:device_code";
-pub const GRANTS: [&str; 3] = [CODE_GRANT, DEVICE_GRANT, "refresh_token"];
+pub const REFRESH_GRANT: &str = "refresh_token";
+pub const GRANTS: [&str; 3] = [CODE_GRANT, DEVICE_GRANT, REFRESH_GRANT];
 /// Released clients still use the second.
 const SCOPE_PREFIXES: [&str; 2] = ["urn:matrix:client:", "urn:matrix:org.matrix.msc2967.client:"];
 
@@ -115,6 +116,7 @@ pub async fn token(visit: Visit) -> Result<Response> {
         None => {
             refreshing::refresh(
                 &visit.ctx,
+                visit.address,
                 &request.refresh_token,
                 Some(client.tag),
                 visit.connection(),
@@ -153,6 +155,6 @@ pub async fn revoke(visit: Visit) -> Result<Response> {
         token: String,
     }
     visit.ctx.write_limiter.check_address(visit.address)?;
-    refreshing::revoke(&visit.ctx, &visit.form::<Request>()?.token).await?;
+    refreshing::revoke(&visit.ctx, visit.address, &visit.form::<Request>()?.token).await?;
     answer(json!({}))
 }

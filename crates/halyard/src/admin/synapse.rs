@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use halyard_model::Role;
-use halyard_synapse::{Settings, Stage};
+use halyard_synapse::{MasSettings, Settings, Stage};
 
 use super::remote::Remote;
 use crate::config::Config;
@@ -15,6 +15,9 @@ pub struct Args {
     /// Synapse's homeserver.yaml, and any further file or folder that it is started with
     #[arg(required = true, value_name = "SYNAPSE_CONFIG")]
     files: Vec<PathBuf>,
+    /// The configuration of Matrix Authentication Service, if Synapse uses that. It can be repeated
+    #[arg(long, value_name = "FILE")]
+    mas_config: Vec<PathBuf>,
     /// Read everything, and list what would come and what would not. This needs no cluster
     #[arg(long, conflicts_with = "last")]
     dry_run: bool,
@@ -27,7 +30,12 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, configs: impl FnOnce() -> Result<Vec<Config>>) -> Result<()> {
-    let settings = Settings::read(&args.files)?;
+    // A dry run does without, and then knows none of the cluster's providers.
+    let configs = configs();
+    let providers = configs.iter().flatten().flat_map(|it| &it.sign_on.providers);
+    let providers = providers.map(|it| (it.issuer.clone(), it.id.clone())).collect();
+    let mas = (!args.mas_config.is_empty()).then(|| MasSettings::read(&args.mas_config, providers));
+    let settings = Settings::read(&args.files, mas.transpose()?)?;
     if args.dry_run {
         let report = halyard_synapse::dry_run(settings).await?;
         println!("{report}This was a dry run, and wrote nothing.");
@@ -35,7 +43,7 @@ pub async fn run(args: Args, configs: impl FnOnce() -> Result<Vec<Config>>) -> R
         return Ok(());
     }
     // Only a sync node's file need say where media goes.
-    let config = configs()?.into_iter().min_by_key(|it| !it.node.has(Role::Sync));
+    let config = configs?.into_iter().min_by_key(|it| !it.node.has(Role::Sync));
     let remote = Remote::new(config.expect("a cluster has a node"))?;
     let config = &remote.config;
     ensure!(

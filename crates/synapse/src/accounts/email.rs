@@ -1,12 +1,13 @@
 //! Email addresses.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::Result;
 use halyard_protocol::email::{AddAddress, Address, ListedAddress, Listing, SINCE};
 use itertools::Itertools;
 use ruma::OwnedUserId;
 
+use super::Taken;
 use crate::{
     Pass,
     entries::{self, Entry},
@@ -14,13 +15,17 @@ use crate::{
 };
 
 const NAME: &str = "email addresses";
-const ADDRESSES: &str = "SELECT t.user_id, t.address, t.added_at, t.validated_at
-    FROM user_threepids t JOIN users u ON u.name = t.user_id
-    WHERE t.medium = 'email' AND u.deactivated = 0 AND u.is_guest = 0";
+const ADDRESSES: &str =
+    "SELECT user_id, address, added_at, validated_at FROM user_threepids WHERE medium = 'email'";
 
-/// The `refused` names may be somebody else's here.
-pub async fn copy(pass: &Arc<Pass>, refused: &HashSet<OwnedUserId>) -> Result<()> {
-    let rows: Vec<(OwnedUserId, String, u64, u64)> = pass.database.rows(ADDRESSES, &[]).await?;
+pub async fn copy(pass: &Arc<Pass>, taken: &Taken) -> Result<()> {
+    let mut rows: Vec<(OwnedUserId, String, u64, u64)> = match &pass.mas {
+        Some(mas) => {
+            mas.addresses().await?.into_iter().map(|(user, it, ts)| (user, it, ts, ts)).collect()
+        }
+        None => pass.database.rows(ADDRESSES, &[]).await?,
+    };
+    rows.retain(|(user, ..)| taken.get(user) == Some(&true));
     if pass.target.cluster.as_ref().is_some_and(|it| it.format() < SINCE) {
         pass.report.left_behind(NAME, rows.len());
         return Ok(());
@@ -42,7 +47,7 @@ pub async fn copy(pass: &Arc<Pass>, refused: &HashSet<OwnedUserId>) -> Result<()
             let (address, users) = (&claims[0].listed.address, claims.iter().map(|it| &it.user));
             pass.report
                 .changed(format!("{} share {address}, so none keeps it", users.format(" and ")));
-        } else if let Some(add) = claims.pop().filter(|it| !refused.contains(&it.user)) {
+        } else if let Some(add) = claims.pop() {
             entries.push((Entry::Address(add.user.clone(), id), add));
         }
     }

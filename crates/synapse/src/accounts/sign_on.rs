@@ -1,11 +1,9 @@
 //! Refresh tokens, and who each user is at a provider of single sign-on.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashMap, sync::Arc};
 
 use anyhow::Result;
+use halyard_http::moved_tokens;
 use halyard_model::{AccessToken, now_ms};
 use halyard_protocol::{
     bridges::NoteFormerBridges,
@@ -15,7 +13,7 @@ use halyard_protocol::{
 use itertools::Itertools;
 use ruma::{OwnedDeviceId, OwnedUserId};
 
-use super::Batch;
+use super::{Batch, Taken};
 use crate::{
     Pass,
     entries::{self, Entry},
@@ -30,10 +28,20 @@ const REFRESH_TOKENS: &str = "SELECT r.user_id, r.device_id, r.token, r.expiry_t
 
 impl Batch<'_> {
     pub async fn refresh_tokens(
-        &self,
+        &mut self,
     ) -> Result<HashMap<(OwnedUserId, OwnedDeviceId), Vec<MovedRefreshToken>>> {
         type Row = (OwnedUserId, OwnedDeviceId, String, Option<u64>, Option<u64>);
-        let rows = self.pass.database.rows::<Row>(REFRESH_TOKENS, &self.users).await?;
+        let rows: Vec<Row> = match &self.pass.mas {
+            Some(mas) => {
+                let all = mas.refresh_tokens(&self.names).await?;
+                let nameless = all.iter().filter(|it| moved_tokens::is_nameless(&it.text));
+                self.nameless_tokens.extend(nameless.map(|it| (it.user.clone(), it.text.clone())));
+                all.into_iter()
+                    .filter_map(|it| Some((it.user, it.device?, it.text, None, None)))
+                    .collect()
+            }
+            None => self.pass.database.rows(REFRESH_TOKENS, &self.users).await?,
+        };
         let tokens = rows.into_iter().map(|(user, device, token, expires_ts, session_ends_ts)| {
             let hash = AccessToken::hash(&token);
             ((user, device), MovedRefreshToken { hash, expires_ts, session_ends_ts })
@@ -42,17 +50,29 @@ impl Batch<'_> {
     }
 }
 
-/// The `refused` names may be somebody else's here.
-pub async fn copy_links(pass: &Arc<Pass>, refused: HashSet<OwnedUserId>) -> Result<()> {
+/// `providers` are those of Matrix Authentication Service.
+pub async fn copy_links(
+    pass: &Arc<Pass>,
+    providers: &[(String, String)],
+    taken: &Taken,
+) -> Result<()> {
     let sql = "SELECT user_id, auth_provider, external_id FROM user_external_ids
         WHERE user_id IN (SELECT name FROM users)";
-    let mut rows: Vec<(OwnedUserId, String, String)> = pass.database.rows(sql, &[]).await?;
-    rows.retain(|(user, ..)| !refused.contains(user));
+    let mut rows: Vec<(OwnedUserId, String, String)> = match &pass.mas {
+        Some(mas) => mas.links(providers).await?,
+        None => pass.database.rows(sql, &[]).await?,
+    };
+    rows.retain(|(user, ..)| taken.contains_key(user));
     pass.report.brought("single sign-on identities", rows.len());
-    let links = rows.into_iter().map(|(user, provider, subject)| {
-        let id = ExternalId::new(&provider, &subject);
-        (Entry::Link(id.clone()), Link { id, user, replaces: true })
-    });
+    let people = rows
+        .into_iter()
+        .map(|(user, provider, subject)| (user, ExternalId::new(&provider, &subject)));
+    let mut tokens = std::mem::take(&mut *pass.nameless_tokens.lock());
+    tokens.retain(|(user, _)| taken.get(user) == Some(&true));
+    let tokens = tokens.into_iter().map(|(user, text)| (user, moved_tokens::link_of(&text)));
+    let links = people
+        .chain(tokens)
+        .map(|(user, id)| (Entry::Link(id.clone()), Link { id, user, replaces: true }));
     entries::write(pass, links.collect()).await
 }
 

@@ -76,8 +76,7 @@ impl Address {
     }
 
     pub async fn connect(&self) -> Result<Connection> {
-        let connected = self.config.connect(self.tls.clone()).await;
-        let (client, socket) = connected.context("cannot connect to Synapse's database")?;
+        let (client, socket) = self.config.connect(self.tls.clone()).await?;
         tokio::spawn(socket);
         client.batch_execute("SET default_transaction_read_only = on; SET jit = off").await?;
         Ok(Connection { client, statements: HashMap::new() })
