@@ -195,6 +195,9 @@ became of each decision.
 | [Small things for staff](small-things-for-staff.md) | Finding everyone, default rooms, profile fields and dates keep no row for a message | Stands |
 | [Presence](presence.md) | Each worker has the whole table, which is merged along a tree outside the log | Stands |
 | [Link previews](link-previews.md) | The guard is in the resolver, and only a small picture is stored | Stands |
+| [Mail that stores nothing](mail-that-stores-nothing.md) | An address has two rows that must agree, and a link is a sealed grant | Stands |
+| [Answers for operators](answers-for-operators.md) | Notices, `whois`, sizes and health are sampled or remembered off a message's path | Stands |
+| [Tokens that name nobody](tokens-that-name-nobody.md) | The tokens of Matrix Authentication Service are linked to their users, and learnt in the router | Stands |
 | [Push](push.md) | A cursor for each pusher, off a message's path | **In part.** It is the path for backlogs. [The usual one](pushing-from-memory.md) reads no store |
 | [Pushing from memory](pushing-from-memory.md) | The worker's cache chooses and counts, one mark stands for many cursors, and queued rows come with the feed | Stands |
 | [An index beside the rows](an-index-beside-the-rows.md) | Each store derives an index for searches, and reads what that lacks from the rows | Stands |

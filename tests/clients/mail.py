@@ -9,7 +9,7 @@ from email.message import EmailMessage
 from pathlib import Path
 
 from rigs.launch import Node, Port, Process
-from servers import HERE, PASSWORD, POOL, Program, User, eventually
+from servers import PASSWORD, POOL, User, eventually
 from sign_on import SECRET, Site
 
 
@@ -47,7 +47,8 @@ class MailServer:
 
     def to(self, address: str) -> list[EmailMessage]:
         """Oldest first."""
-        found = json.loads(self.get("search", query=f"to:{address}"))["messages"]
+        every = json.loads(self.get("messages", limit="1000"))["messages"]
+        found = [it for it in every if address in json.dumps([it["To"], it["Bcc"]])]
         texts = [self.get(f"message/{it['ID']}/raw") for it in reversed(found)]
         return [message_from_bytes(it, policy=policy.default) for it in texts]
 
@@ -71,19 +72,6 @@ class MailSite(Site):
         roles = ["log", "store", "sync"]
         self.workers = self.nodes = [Node(f"node-{n}", roles, self.trusting) for n in range(nodes)]
         self.launch(running)
-        node = ["env", f"NODE_EXTRA_CA_CERTS={folder}/ca.pem", HERE / "node_modules/.bin/node"]
-        self.sdk = Program(*node, HERE / "drivers/matrix-js-sdk-calls.js")
-        running.callback(self.sdk.stop)
-
-    def app_calls(self, user: User | None, name: str, *args: object) -> dict:
-        """A method of matrix-js-sdk. After a 503 its user tries again."""
-
-        def answer() -> dict | None:
-            token = user and user.token
-            got = self.sdk.ask("call", baseUrl=self.url, accessToken=token, name=name, args=args)
-            return got if got.get("status") != 503 else None
-
-        return eventually(f"{name} is answered", answer)
 
     def confirm(self, link: str, button: str) -> None:
         self.open(link)
@@ -103,7 +91,9 @@ class MailSite(Site):
         return self.mail.link(address, nth)
 
     def addresses(self, user: User) -> list[str]:
-        return [it["address"] for it in self.app_calls(user, "getThreePids")["threepids"]]
+        answer = self.app_calls(user, "getThreePids")
+        assert answer["status"] == 200, answer
+        return [it["address"] for it in answer["threepids"]]
 
     def register_with_address(self, name: str) -> tuple[User, str]:
         user, address = self.register(name), new_address(name)

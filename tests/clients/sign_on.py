@@ -6,6 +6,7 @@ import re
 import secrets
 import subprocess
 from contextlib import ExitStack
+from functools import cached_property
 from pathlib import Path
 from unittest.mock import patch
 from urllib.parse import parse_qsl, urlencode, urlsplit
@@ -13,7 +14,7 @@ from urllib.parse import parse_qsl, urlencode, urlsplit
 import trustme
 
 from rigs.launch import Node, Port, Process, start_planned
-from servers import AFTER_503, HERE, PASSWORD, POOL, Halyard, Program
+from servers import AFTER_503, HERE, PASSWORD, POOL, Halyard, Program, User, eventually
 
 GUIDE = (HERE.parents[1] / "docs/sign-on.md").read_text()
 SECRET = "known+to/both="
@@ -70,6 +71,7 @@ class Site(Halyard):
 
     def prepare(self, running: ExitStack, folder: Path) -> None:
         super().__init__("home.test")
+        running.enter_context(self.running)
         self.folder, provider, app = folder, Port(), Port()
         self.url, self.app = f"https://{self.address}", f"{app.url}/app"
         authority, trusted, pem = trustme.CA(), folder / "ca.pem", folder / "tls.pem"
@@ -90,6 +92,23 @@ class Site(Halyard):
         )
         running.callback(self.browser.stop)
         self.metadata = self.attempt("GET", "/v1/auth_metadata")
+
+    @cached_property
+    def sdk(self) -> Program:
+        node = ["env", f"NODE_EXTRA_CA_CERTS={self.folder}/ca.pem", HERE / "node_modules/.bin/node"]
+        sdk = Program(*node, HERE / "drivers/matrix-js-sdk-calls.js")
+        self.running.callback(sdk.stop)
+        return sdk
+
+    def app_calls(self, user: User | None, name: str, *args: object) -> dict:
+        """A method of matrix-js-sdk. After a 503 its user tries again."""
+
+        def answer() -> dict | None:
+            token = user and user.token
+            got = self.sdk.ask("call", baseUrl=self.url, accessToken=token, name=name, args=args)
+            return got if got.get("status") != 503 else None
+
+        return eventually(f"{name} is answered", answer)
 
     def attempt(self, method: str, path: str, body: dict | None = None, token: str = "") -> dict:
         """The answer, with its `status`."""

@@ -1,12 +1,12 @@
 """Email addresses and forgotten passwords, with matrix-js-sdk, a browser and a real mail server."""
 
 import asyncio
+import json
+import re
 import signal
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -25,12 +25,26 @@ def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[MailSite]:
 
 
 def admin(site: MailSite, *words: str | Path) -> str:
-    return asyncio.run(site.nodes[0].cluster.must(*words))
+    return asyncio.run(site.nodes[0].cluster.must(*words, on="node-0"))
+
+
+def archived(site: MailSite) -> str:
+    """A time at which the archive had everything so far."""
+    position = json.loads(admin(site, "status", "--json", "--wait", "90"))["position"]
+
+    def time_of_all() -> str | None:
+        found = re.search(r"position (\d+), as of (\S+),", admin(site, "verify", "--archive"))
+        return found[2] if int(found[1]) >= position else None
+
+    return eventually("the archive has it all", time_of_all)
 
 
 def ask(site: MailSite, what: str, address: str, attempt: int = 1) -> dict:
     body = {"client_secret": "secret", "email": address, "send_attempt": attempt}
-    return site.attempt("POST", f"/v3/account/{what}/email/requestToken", body)
+    url = f"{site.url}/_matrix/client/v3/account/{what}/email/requestToken"
+    # Once, since a retry would wait for the limit.
+    response = POOL.request("POST", url, json=body)
+    return response.json() | {"status": response.status}
 
 
 def test_an_app_adds_an_address_and_resets_a_password_while_nodes_die(site: MailSite) -> None:
@@ -172,15 +186,13 @@ def test_what_cannot_be_mailed_is_refused_and_a_reset_outlasts_the_mail_server(
 
     _, address = site.register_with_address("fay")
     site.mail.stop()
-    body = {"client_secret": "secret", "email": target, "send_attempt": 1}
-    url = f"{site.url}/_matrix/client/v3/account/3pid/email/requestToken"
-    assert POOL.request("POST", url, json=body).status == 503
+    assert ask(site, "3pid", target)["status"] == 503
     assert ask(site, "password", address)["status"] == 200
     failures = lambda: "".join(it.cluster.log(it.name) for it in site.nodes).count("was not sent")
     before = failures()
     eventually("an attempt has failed", lambda: failures() > before)
     site.mail.start()
-    assert POOL.request("POST", url, json=body).status == 200
+    assert ask(site, "3pid", target)["status"] == 200
     assert site.mail.link(target, 1) and site.mail.link(address, 2)
 
 
@@ -207,21 +219,17 @@ def test_an_admin_sets_and_finds_addresses(site: MailSite) -> None:
 def test_a_restore_brings_back_no_address_or_link_and_a_rehearsal_sends_nothing(
     tmp_path: Path,
 ) -> None:
+    (tmp_path / "archive").mkdir()
     with ExitStack() as running:
         site = MailSite(running, tmp_path, 1, "tls", f'[archive]\nfolder = "{tmp_path}/archive"\n')
         [node], (ann, kept) = site.nodes, site.register_with_address("ann")
         stolen, later = new_address("stolen"), new_address("later")
         admin(site, "accounts", "add-email", ann.id, stolen)
         link = site.ask_for_reset(kept)
-        admin(site, "status", "--wait", "90")
-        time.sleep(2)
-        moment = datetime.now(UTC).isoformat()
-        time.sleep(2)
+        moment = archived(site)
         admin(site, "accounts", "remove-email", ann.id, stolen)
         admin(site, "accounts", "add-email", ann.id, later)
-        done = datetime.now(UTC).isoformat()
-        verify = lambda: asyncio.run(node.cluster.admin("verify", "--archive", "--at", done))[0]
-        eventually("the archive has it all", lambda: verify() == 0)
+        archived(site)
 
         node.stop()
         node.wipe()
@@ -231,9 +239,5 @@ def test_a_restore_brings_back_no_address_or_link_and_a_rehearsal_sends_nothing(
         assert [site.log_in(it)["status"] for it in (kept, stolen, later)] == [200, 403, 200]
         assert SPENT in site.open(link)["text"]
         for what in "3pid", "password":
-            url = f"{site.url}/_matrix/client/v3/account/{what}/email/requestToken"
-            body = {"client_secret": "secret", "email": kept, "send_attempt": 1}
-            assert (
-                "does not act as the server" in POOL.request("POST", url, json=body).json()["error"]
-            )
+            assert "does not act as the server" in ask(site, what, kept)["error"]
         assert len(site.mail.to(kept)) == 2

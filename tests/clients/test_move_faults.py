@@ -167,6 +167,8 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     home.sql("UPDATE event_json SET json = '!' || json WHERE event_id IN %s", (lost, mended))
     home.sql("INSERT INTO account_data VALUES (%s, 'org.example', 1, '{')", bob.id)
     home.sql("INSERT INTO user_threepids VALUES (%s, 'email', 'ann@a.test', 1, 1)", ann.id)
+    home.sql("INSERT INTO user_threepids VALUES (%s, 'email', 'old@a.test', 1, 1)", ann.id)
+    home.sql("INSERT INTO user_threepids VALUES (%s, 'msisdn', '441', 1, 1)", ann.id)
     capital = f"@Old:{home.name}"
     home.sql(
         "INSERT INTO users SELECT %s, password_hash FROM users WHERE name = %s",
@@ -174,7 +176,8 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         bob.id,
     )
     listed = home.copy("--dry-run", succeeds=False)
-    assert all(it in listed for it in [lost, f"account_data, at {bob.id}", "1 email addresses"])
+    counts = ["2 email addresses", "1 phone numbers"]
+    assert all(it in listed for it in [lost, f"account_data, at {bob.id}", *counts])
     home.hand_over()
     assert attempt(ann, "GET", "/account/whoami")["soft_logout"]
     assert lost in home.copy(succeeds=False)
@@ -205,7 +208,10 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     )
     home.sql("INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s), (%s, 'x')", ann.id, room)
     assert f"{room}: it has" in home.copy("--last", succeeds=False)
+    home.sql("DELETE FROM user_threepids WHERE address = 'old@a.test'")
     report = home.copy("--last", "--accept-damage")
+    moved = {"medium": "email", "address": "ann@a.test", "added_at": 1, "validated_at": 1}
+    assert ann.call("GET", "/account/3pid")["threepids"] == [moved]
     assert f"{deleted} was deleted" in report
     assert "2 blocks on rooms\n" in report
     assert f"{deleted}:" not in report

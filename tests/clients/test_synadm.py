@@ -290,3 +290,15 @@ def test_an_admin_takes_a_room_over_and_joins_a_user_to_it(
     act(admin, "leave", room)
     assert "may change" in synadm("room", "make-admin", room)["error"]
     assert synadm("room", "join", room, f"@nobody:{home.name}")["errcode"] == "M_NOT_FOUND"
+
+
+def test_notices_whois_and_addresses(home: Halyard, synadm: Synadm) -> None:
+    ann = home.register("ann")
+    address = f"{ann.id[1:].split(':')[0]}@example.org"
+    synadm("user", "modify", ann.id, "--threepid", "email", address)
+    assert synadm("user", "3pid", "--medium", "email", address) == {"user_id": ann.id}
+    [device] = synadm("user", "whois", ann.id)["devices"].values()
+    assert column(device["sessions"][0]["connections"], "ip") == ["127.0.0.1"]
+    [sent] = synadm("notice", "send", ann.id, "Hello")
+    [room] = ann.call("GET", "/joined_rooms")["joined_rooms"]
+    assert dict(history(ann, room))[sent["event_id"]]["body"] == "Hello"

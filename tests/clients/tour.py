@@ -95,6 +95,9 @@ class Tour:
         for name in ("versions", "capabilities", "login", "joined_rooms"):
             self.call(f"GET /{name}")
         self.call("GET /account/3pid")
+        for action in "delete", "unbind":
+            self.call(f"POST /account/3pid/{action}", {"medium": "email", "address": "a@b.test"})
+        self.call("GET /admin/whois/{userId}")
         self.call("GET /register/available", query="username=nobody")
         self.call("GET /v1/register/m.login.registration_token/validity", query="token=none")
         self.call("PUT /presence/{userId}/status", {"presence": "online"})

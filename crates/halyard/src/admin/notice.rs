@@ -87,7 +87,7 @@ async fn send(remote: &Remote, cluster: &Cluster, notice: SendNotice) -> Result<
         let map = cluster.map();
         let attempt = async {
             let (_, worker) =
-                map.owner_among(Role::Sync, user.as_str()).context("no worker runs")?;
+                map.owner_among(Role::Sync, user.as_str()).context("no sync node runs")?;
             remote.call(&worker.address, notice.clone()).await
         };
         let cause = match attempt.await {

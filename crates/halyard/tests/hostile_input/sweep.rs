@@ -304,9 +304,11 @@ async fn no_odd_field_in_an_operators_request_meets_a_fault() -> Result<()> {
 async fn only_an_admin_may_use_the_admin_api_and_no_odd_field_meets_a_fault() -> Result<()> {
     let sweep = Sweep::start().await?;
     let s @ Stage { alice, eve, .. } = &sweep.s;
-    let mut operator = Command::new(env!("CARGO_BIN_EXE_halyard"));
-    operator.args(["admin", "accounts", "make-admin", "alice", "--dir"]).arg(s.server.data_dir());
-    ensure!(operator.status()?.success());
+    for words in ["make-admin alice", "add-email alice a@b.test"] {
+        let mut operator = Command::new(env!("CARGO_BIN_EXE_halyard"));
+        operator.args(["admin", "accounts"]).args(words.split(' '));
+        ensure!(operator.arg("--dir").arg(s.server.data_dir()).status()?.success());
+    }
     let (event, user) = (escape(&s.base), escape(&eve.user_id));
     for path in
         [s.path(&format!("report/{event}")), s.path("report"), format!("/users/{user}/report")]
