@@ -116,7 +116,7 @@ impl Search {
         let Some((own, other)) = self.load.zip(trial.load) else { return is_first };
         // No node is spared by a detour on the way to the log's leader.
         let is_direct = is_first && trial.source.kind != SourceKind::Node;
-        let mut planner = Planner::default();
+        let mut planner = Planner::hasty();
         let plan = planner.plan([("own", own), ("other", other)], now);
         // The other has counted the trial among its readers.
         is_direct

@@ -7,6 +7,7 @@
 //!
 //! A move shows in the readings only after a while. Until then it is *booked* against both nodes,
 //! so that a node gives away no more than it must, and none is handed more than it has room for.
+//! Work that is still arriving may cost several times what it will, and is booked at that *price*.
 
 use std::{
     collections::BTreeMap,
@@ -25,6 +26,12 @@ const RELIEVED: f32 = 0.6;
 const COMFORTABLE: f32 = 0.8;
 /// Beyond that, a move must lower the higher pressure by this much.
 const WORTH_A_MOVE: f32 = 0.1;
+/// And it must leave the taker below this, however long the giver's queue is. A queue shows how long a
+/// node has had too much, and not by how much.
+const MOST_PRESSURE: f32 = 0.95;
+/// Up to this, work goes back where it belongs even from a node that is less busy. So a slow machine
+/// that has given way stays relieved.
+const AT_EASE: f32 = 0.65;
 /// No node is busier than all of the time. Beyond that, this much delay stands for as much work again.
 const DELAY_OF_TWICE_THE_WORK: Duration = Duration::from_millis(200);
 /// Far apart, so that no move undoes another while all nodes are about equally late.
@@ -72,19 +79,28 @@ fn waits_much_longer(own: Reading, other: Reading) -> bool {
 #[derive(Clone)]
 pub struct Planner {
     shows_after: Duration,
+    /// For how many units each one counts until then, on the node that has gained it.
+    price: i32,
+    /// Whether work leaves a node whose slowness [may be passing](Reading::is_passing).
+    is_hasty: bool,
     /// By node: the units that it has gained or lost, and when they will all show.
     booked: BTreeMap<String, (i32, Instant)>,
 }
 
 impl Default for Planner {
     fn default() -> Self {
-        Self::new(SHOWS_AFTER)
+        Self::new(SHOWS_AFTER, 1)
     }
 }
 
 impl Planner {
-    pub fn new(shows_after: Duration) -> Self {
-        Self { shows_after, booked: BTreeMap::new() }
+    pub fn new(shows_after: Duration, price: i32) -> Self {
+        Self { shows_after, price, is_hasty: false, booked: BTreeMap::new() }
+    }
+
+    /// For work whose move interrupts nothing.
+    pub fn hasty() -> Self {
+        Self { is_hasty: true, ..Self::default() }
     }
 
     /// A node has gained so many units, or lost them.
@@ -124,21 +140,29 @@ impl Plan<'_> {
         self.planner.booked(node, self.now)
     }
 
-    /// With all that is booked.
-    fn as_giver(&self, node: &str) -> Option<Reading> {
-        Some(self.loads.get(node)?.with(self.booked(node)))
+    /// What so many gained units cost on top, while they arrive.
+    fn surcharge(&self, gained: i32) -> i32 {
+        gained.max(0) * (self.planner.price - 1)
     }
 
-    /// The same with so many more units, and on the safe side.
+    /// With all that is booked. Its reading may hold a surcharge, which passes by itself.
+    fn as_giver(&self, node: &str) -> Option<Reading> {
+        let booked = self.booked(node);
+        Some(self.loads.get(node)?.with(booked - self.surcharge(booked)))
+    }
+
+    /// With so many more units, and on the safe side.
     fn as_taker(&self, node: &str, more: u32) -> Option<Reading> {
-        let reading = self.loads.get(node)?.with(self.booked(node).saturating_add_unsigned(more));
+        let gained = self.booked(node).saturating_add_unsigned(more);
+        let reading = self.loads.get(node)?.with(gained + self.surcharge(gained));
         Some(Reading { busy: reading.busy_at_most(), ..reading })
     }
 
     /// Whether a node is slow, and will still be too busy or late after the moves so far.
     pub fn needs_relief(&self, node: &str) -> bool {
-        let is_slow = self.loads.get(node).is_some_and(|load| load.reading.is_slow());
-        is_slow && self.as_giver(node).is_some_and(|it| it.is_late() || it.busy > RELIEVED)
+        let is_slow = |it: Reading| it.is_slow() && (self.planner.is_hasty || !it.is_passing);
+        self.loads.get(node).is_some_and(|load| is_slow(load.reading))
+            && self.as_giver(node).is_some_and(|it| it.is_late() || it.busy > RELIEVED)
     }
 
     /// Whether moving so many units from a slow node to another would help.
@@ -146,11 +170,13 @@ impl Plan<'_> {
         let Some((giver, taker)) = self.as_giver(from).zip(self.as_taker(to, units)) else {
             return false;
         };
-        let is_quicker = waits_much_longer(giver, taker) && taker.busy < pressure(giver).max(1.0);
+        let is_broken = giver.links.max(giver.disk) >= LATE;
+        let most = if is_broken { pressure(giver).max(1.0) } else { MOST_PRESSURE };
+        let is_quicker = waits_much_longer(giver, taker) && taker.busy < most;
         let has_more_room = !self.is_overload
             && self.loads[from].reading.is_full()
             && !taker.is_resting()
-            && pressure(taker) <= COMFORTABLE.max(pressure(giver) - WORTH_A_MOVE);
+            && pressure(taker) <= (pressure(giver) - WORTH_A_MOVE).clamp(COMFORTABLE, most);
         self.needs_relief(from) && (is_quicker || has_more_room)
     }
 
@@ -160,10 +186,10 @@ impl Plan<'_> {
         let Some((holder, taker)) = self.as_giver(from).zip(self.as_taker(to, units)) else {
             return false;
         };
-        let is_first_piece = self.booked(to) <= 0 && taker.is_well();
-        let most = holder.busy.min(holder.busy_lately).max(COMFORTABLE);
+        let is_in_step = self.booked(to) <= 0 || units < self.room(to);
+        let most = holder.busy.min(holder.busy_lately).max(AT_EASE);
         let is_still_held = taker.delay > holder.delay.max(HELD);
-        !is_still_held && (units < self.room(to) || (is_first_piece && taker.busy <= most))
+        taker.is_well() && !is_still_held && is_in_step && taker.busy <= most
     }
 
     /// Whether a node is well, and not too busy for more.
@@ -171,12 +197,12 @@ impl Plan<'_> {
         self.as_taker(node, 0).is_some_and(|it| it.is_well() && it.busy < COMFORTABLE)
     }
 
-    /// How many units may go to a node now, from whichever others.
+    /// How many units may go to a node now, from whichever others. With room it is at least one at a time.
     pub fn room(&self, node: &str) -> u32 {
         let Some(load) = self.loads.get(node).filter(|_| self.has_room(node)) else { return 0 };
         let busy = load.reading.busy_at_most().max(f32::EPSILON);
         let units = (COMFORTABLE - busy).min(STEP_OF_RETURN) / busy * load.units.max(1) as f32;
-        (units - self.booked(node) as f32) as u32
+        ((units / self.planner.price as f32).max(1.0) - self.booked(node).max(0) as f32) as u32
     }
 
     /// Sorts the nodes that could take so many units, with the best first. Those that differ little tie.

@@ -30,6 +30,8 @@ pub struct Reading {
     pub held: f32,
     /// The longest wait of its last slow spell, for as long as it rests from that. Otherwise zero.
     pub worst: Duration,
+    /// It has been slow only for a moment, and not badly. Most such bursts end by themselves.
+    pub is_passing: bool,
 }
 
 impl Reading {

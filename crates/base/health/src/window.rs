@@ -145,6 +145,17 @@ mod tests {
     }
 
     #[test]
+    fn slowness_may_be_passing_for_a_second_unless_it_is_bad() {
+        let mut node = Node::new();
+        assert_eq!(
+            [3, 3, 1].map(|ticks| node.after(ticks, 60, 1.0).is_passing),
+            [true, true, false]
+        );
+        assert!(!node.after(5, 1, 0.5).is_passing && node.after(3, 60, 1.0).is_passing);
+        assert!(!node.after(3, 200, 1.0).is_passing);
+    }
+
+    #[test]
     fn a_node_that_is_kept_from_waking_is_full_however_little_it_works() {
         let reading = Node::new().after(5, 20, 0.25);
         assert!(reading.is_full() && (reading.held - 0.75).abs() < 0.01, "{reading:?}");

@@ -282,6 +282,27 @@ mod tests {
     }
 
     #[test]
+    fn the_lead_stays_on_a_quick_machine_if_its_own_would_be_busier_with_it() {
+        let successor = |holder| {
+            let Load { reading, units } = load(2, holder, 2);
+            let holder = Load { reading: Reading { busy_lately: holder, ..reading }, units };
+            successor_by(
+                &mut Planner::default(),
+                ALL,
+                2,
+                [load(2, 0.33, 0), load(2, 0.6, 1), holder],
+            )
+        };
+        assert_eq!([0.66, 0.85].map(successor), [None, Some(0)]);
+    }
+
+    #[test]
+    fn however_late_a_leader_is_it_fills_no_other_far_beyond_what_that_can_do() {
+        let loads = [load(400, 1.0, 1), load(1, 0.9, 2), load(1, 0.8, 1)];
+        assert_eq!(successor_by(&mut Planner::default(), ALL, 0, loads), None);
+    }
+
+    #[test]
     fn the_lead_does_not_return_to_a_node_that_looks_well_only_because_it_follows() {
         let successor = |busy| {
             let loads = [load(3, busy, 0), load(1, 0.8, 2), load(1, 0.6, 1)];

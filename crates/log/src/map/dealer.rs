@@ -36,7 +36,8 @@ const FOUNDING: Duration = Duration::from_secs(5);
 /// What the dealer is told of a worker's speed and health.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Advice {
-    /// Its lasting speed, against that of the others. Its part of the deal follows that, at a pace.
+    /// Its lasting speed, against that of the others. What it owns follows that, at a pace. What it
+    /// holds does not, since only a swap needs no filling.
     pub share: f32,
     /// Any further shards are swapped away at once, as far as their standbys are warm and may own more.
     pub most_owned: usize,

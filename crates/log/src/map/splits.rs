@@ -164,7 +164,7 @@ fn check(map: &ClusterMap, parent: PartitionId) -> Result<()> {
             ClusterMap::PARTITIONS_MAX
         )))
     } else if map.path_to(parent).len() >= ClusterMap::SPLITS_IN_A_ROW_MAX {
-        Err(Error::forbidden(format!("partition-{parent} has been halved as often as it can be")))
+        Err(Error::forbidden(format!("partition-{parent} has been split as often as it can be")))
     } else {
         Ok(())
     }

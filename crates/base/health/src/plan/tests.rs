@@ -33,7 +33,7 @@ impl Machines {
     fn new(speeds: &[f32], pieces_each: usize) -> Self {
         let owners = (0..speeds.len()).flat_map(|owner| vec![(owner, owner); pieces_each]);
         let all = speeds.iter().map(|&speed| Machine { speed, ..Machine::default() }).collect();
-        let (planner, began, moves) = (Planner::default(), Instant::now(), Vec::new());
+        let (planner, began, moves) = (Planner::hasty(), Instant::now(), Vec::new());
         Self { all, pieces: owners.collect(), planner, began, at_ms: 0, moves }
     }
 
@@ -91,6 +91,20 @@ fn a_node_in_a_spell_is_relieved_within_a_second_and_has_its_work_back_only_afte
     let moves = machines.play(10);
     assert_eq!(machines.held(), [10; 4]);
     assert!(moves[0].0 < moves[moves.len() - 1].0, "it all came at once: {moves:?}");
+}
+
+#[test]
+fn work_whose_move_has_a_cost_stays_through_bursts_and_leaves_a_spell_after_a_second() {
+    let mut machines = Machines { planner: Planner::default(), ..Machines::new(&[20.0; 4], 10) };
+    for _ in 0..20 {
+        for stalls_ms in [80, 80, 80, 80, 80, 0, 0, 0, 0, 0] {
+            machines.all[0].stalls_ms = stalls_ms;
+            machines.tick();
+        }
+    }
+    assert_eq!(machines.play(1), []);
+    machines.all[0].stalls_ms = 80;
+    assert!((800..=1000).contains(&machines.play(2)[0].0));
 }
 
 #[test]

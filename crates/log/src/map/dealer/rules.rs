@@ -2,10 +2,13 @@
 //!
 //! [`mend`] does what cannot wait. [`improve`] makes planned moves, a few in each round: it adds a holder,
 //! waits until that is warm, swaps, and drops the holder that was replaced.
+//!
+//! A shard's *home* is the worker that would own it in [even ranges](Deal::even), as at first. Swaps take
+//! it back there where they can, so that a balancer which serves one range goes on needing few workers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BinaryHeap};
 
-use halyard_model::{Deal, Shard};
+use halyard_model::{Deal, Shard, affinity};
 use itertools::Itertools;
 
 use super::table::{Holdings, MOST_HOLDERS, Place, State, Table, Worker, shards};
@@ -17,6 +20,8 @@ const FILLED_AT_ONCE: f32 = 0.5;
 const TAKEN_IN_A_ROUND: f32 = 0.25;
 /// Of its due: beyond this, a shard rather has its standby in its owner's zone.
 const MOST_KEPT: f32 = 1.5;
+/// Of its due: up to this, one that stands in for another keeps the shards until that one lacks them.
+const MOST_OWNED: f32 = 1.3;
 /// Of its due: it is not worth filling shards to make up for less.
 const SLACK: f32 = 0.05;
 
@@ -67,7 +72,7 @@ pub fn mend(table: &mut Table) {
     }
     let is_over = |table: &Table, it| table.tally(it).owned > table.workers[it].advice.most_owned;
     if (0..table.workers.len()).any(|worker| is_over(table, worker)) {
-        swap_while(table, |table, giver, _, _| is_over(table, giver));
+        swap_while(table, |table, Swap { giver, .. }| is_over(table, giver));
     }
 }
 
@@ -79,20 +84,27 @@ pub fn improve(table: &mut Table) {
         give_a_standby(table, shard, &mut takers);
     }
     even_out_places(table, &takers);
-    let (share, mut taken) = (dues(table, |it| table.may_take(it)), vec![0.0; table.workers.len()]);
-    swap_while(table, |_, _, taker, gap| {
-        let is_due = gap > 1.5 && taken[taker] < TAKEN_IN_A_ROUND * share[taker];
+    let (share, mut taken) = (due_to_own(table), vec![0.0; table.workers.len()]);
+    swap_while(table, |table, Swap { giver, taker, gap, goes_home }| {
+        let owned = |it: usize| table.tally(it).owned as f32;
+        let is_needed =
+            owned(taker) + 0.5 < share[taker] || owned(giver) > MOST_OWNED * share[giver];
+        let is_due =
+            gap > 1.5 && (is_needed || goes_home) && taken[taker] < TAKEN_IN_A_ROUND * share[taker];
         taken[taker] += f32::from(is_due);
         is_due
     });
 }
 
-/// How many shards each of the workers that count should own, by worker.
-fn dues(table: &Table, counts: impl Fn(usize) -> bool) -> Vec<f32> {
-    let share = |(at, it): (usize, &Worker)| if counts(at) { it.advice.share } else { 0.0 };
-    let shares = table.workers.iter().enumerate().map(share).collect_vec();
-    let all = shares.iter().sum::<f32>().max(f32::EPSILON);
-    shares.iter().map(|share| f32::from(Shard::COUNT) * share / all).collect()
+/// All shards, shared out by each worker's weight.
+fn dues(table: &Table, weight: impl Fn(usize) -> f32) -> Vec<f32> {
+    let weights = (0..table.workers.len()).map(weight).collect_vec();
+    let all = weights.iter().sum::<f32>().max(f32::EPSILON);
+    weights.iter().map(|weight| f32::from(Shard::COUNT) * weight / all).collect()
+}
+
+fn due_to_own(table: &Table) -> Vec<f32> {
+    dues(table, |it| if table.may_take(it) { table.workers[it].advice.share } else { 0.0 })
 }
 
 fn staying<'a>(table: &'a Table, shard: Shard) -> impl Iterator<Item = &'a Place> {
@@ -200,10 +212,19 @@ fn even_out_places(table: &mut Table, takers: &Takers) {
     }
 }
 
-/// Swaps shards to their warm standbys for as long as `is_due(table, giver, taker, gap)`. The gap is by
-/// how many shards the giver is further over its share than the taker, and the widest come first.
-fn swap_while(table: &mut Table, mut is_due: impl FnMut(&Table, usize, usize, f32) -> bool) {
-    let share = dues(table, |it| table.may_take(it));
+struct Swap {
+    giver: usize,
+    taker: usize,
+    /// By how many shards the giver is further over its share than the taker.
+    gap: f32,
+    goes_home: bool,
+}
+
+/// Swaps shards to their warm standbys for as long as that is due. Those that go home come first, and
+/// then the widest gaps.
+fn swap_while(table: &mut Table, mut is_due: impl FnMut(&Table, Swap) -> bool) {
+    let homes = homes(table.workers);
+    let share = due_to_own(table);
     let gap = |table: &Table, (giver, taker): (usize, usize)| {
         let over = |it: usize| table.tally(it).owned as f32 - share[it];
         over(giver) - over(taker)
@@ -213,35 +234,50 @@ fn swap_while(table: &mut Table, mut is_due: impl FnMut(&Table, usize, usize, f3
         let places = table.places(shard);
         let heir = places.iter().skip(1).position(|it| it.is_warm && !it.is_going);
         if let Some(nth) = heir.map(|it| it + 1).filter(|_| table.may_take(places[0].worker)) {
-            pairs.entry((places[0].worker, places[nth].worker)).or_default().push((shard, nth));
+            let (giver, taker) = (places[0].worker, places[nth].worker);
+            let goes_home = homes[usize::from(shard.0)] == taker;
+            pairs.entry(((giver, taker), goes_home)).or_default().push((shard, nth));
         }
     }
     let mut pairs = Vec::from_iter(pairs);
-    loop {
-        let before = table.swaps;
-        pairs.sort_by(|a, b| gap(table, b.0).total_cmp(&gap(table, a.0)));
-        let widest = pairs.iter().find(|it| !it.1.is_empty()).map_or(0.0, |it| gap(table, it.0));
-        for ((giver, taker), shards) in &mut pairs {
-            let gap = gap(table, (*giver, *taker));
-            if (table.swaps == before || gap > widest - 1.0)
-                && let Some(&(shard, nth)) = shards.last()
-                && may_own(table, *taker)
-                && is_due(table, *giver, *taker, gap)
-            {
-                shards.pop();
-                table.swap(shard, nth);
-            }
+    // Among equals, a pair that has just swapped waits for the others.
+    let rank = |table: &Table, (pair, goes_home), left: usize| {
+        (goes_home, (1e3 * gap(table, pair)) as i64, left)
+    };
+    let ranked = pairs.iter().enumerate().map(|(at, it)| (rank(table, it.0, it.1.len()), at));
+    let mut widest_first = BinaryHeap::from_iter(ranked);
+    while let Some((ranked, at)) = widest_first.pop() {
+        let (pair @ ((giver, taker), goes_home), shards) = (pairs[at].0, &mut pairs[at].1);
+        if rank(table, pair, shards.len()) >= ranked {
+            let is_due = |_: &mut _| {
+                may_own(table, taker)
+                    && is_due(
+                        table,
+                        Swap { giver, taker, gap: gap(table, (giver, taker)), goes_home },
+                    )
+            };
+            let Some((shard, nth)) = shards.pop_if(is_due) else { continue };
+            table.swap(shard, nth);
         }
-        if table.swaps == before {
-            return;
-        }
+        widest_first.push((rank(table, pair, shards.len()), at));
     }
+}
+
+/// By shard.
+fn homes(workers: &[Worker]) -> Vec<usize> {
+    let staying = || workers.iter().enumerate().filter(|(_, worker)| !worker.is_leaving());
+    let (even, mut homes) =
+        (Deal::even(staying().map(|it| &it.1.name)), vec![0; Shard::COUNT.into()]);
+    for (at, worker) in staying() {
+        even.holding(&worker.name).owned.iter().for_each(|shard| homes[usize::from(shard.0)] = at);
+    }
+    homes
 }
 
 /// Chooses further holders, so that each worker shares its shards evenly with those of other zones.
 struct Takers {
     all: Vec<usize>,
-    /// How many shards each should own, counting those that are only away.
+    /// How many shards each would own at equal speeds, counting those that are only away.
     share: Vec<f32>,
     /// For how many of an owner's shards another stands by, at `owner * workers + other`.
     shared: Vec<u16>,
@@ -263,7 +299,7 @@ impl Takers {
         }
         Self {
             all: (0..count).filter(|it| table.may_take(*it)).collect(),
-            share: dues(table, |it| !table.workers[it].is_leaving()),
+            share: dues(table, |it| (!table.workers[it].is_leaving()).into()),
             shared,
             run: 1 << (usize::from(Shard::COUNT) / (8 * count * count)).max(1).ilog2(),
             last: None,
@@ -301,7 +337,10 @@ impl Takers {
             });
             let shared = first.map_or(0, |first| self.shared[first * count + it]);
             let by_share = |count: f32| (1e6 * count / self.share[it]) as u64;
-            (!continues, by_share(shared.into()), by_share(table.tally(it).kept as f32))
+            // Or neighbours would all have the same few standbys, and could not be relieved together.
+            let lot =
+                first.map(|first| affinity(&table.workers[it].name, &table.workers[first].name));
+            (!continues, by_share(shared.into()), by_share(table.tally(it).kept as f32), lot)
         };
         let taker =
             best.into_iter().filter(|it| is_wanted(self, *it)).min_by_key(|it| rank(*it))?;

@@ -285,11 +285,12 @@ fn a_slow_worker_is_relieved_at_once_as_far_as_its_standbys_may_own_more() {
 }
 
 #[test]
-fn a_worker_of_half_the_speed_comes_to_own_and_hold_half_as_much() {
+fn a_worker_of_half_the_speed_comes_to_own_half_as_much_by_swaps_alone() {
     let mut world = World::settled(6, 3);
+    let held = world.of(0).held();
     world.dealer.advice.insert(name(0), Advice { share: 0.5, ..Advice::default() });
     world.seconds(15);
-    assert!(world.of(0).owned.len().abs_diff(372) <= 2 && world.of(0).held().len() < 1150);
+    assert!(world.of(0).owned.len().abs_diff(372) <= 2 && world.of(0).held() == held);
 }
 
 #[test]

@@ -9,14 +9,18 @@ use crate::map::dealer::Dealer;
 const TICK: Duration = Duration::from_millis(250);
 /// From a swap until the devices have followed it.
 const TICKS_TO_FOLLOW: usize = 3;
+/// And until they have all connected anew, which triples their work.
+const TICKS_TO_ARRIVE: usize = 8;
 const WORKERS: usize = 6;
+/// The part of a worker's usual work that does not follow what it owns. The planner takes it to be less.
+const FIXED: f32 = 0.4;
 
 /// Workers whose load follows what they own, around the real dealer. At speed 1 they are 60% busy.
-struct World {
-    speeds: [f32; WORKERS],
-    backlogs: [Duration; WORKERS],
-    /// The newest is last.
-    deals: Vec<Arc<Deal>>,
+struct World<const N: usize = WORKERS> {
+    speeds: [f32; N],
+    backlogs: [Duration; N],
+    /// What each has owned lately. The newest is last.
+    history: Vec<[usize; N]>,
     map: ClusterMap,
     dealer: Dealer,
     relief: Relief,
@@ -27,28 +31,32 @@ fn name(nth: usize) -> String {
     format!("sync-{nth}")
 }
 
-impl World {
-    fn settled(speeds: [f32; WORKERS]) -> Self {
-        let (backlogs, mut map, dealer, relief) = <(_, ClusterMap, _, _)>::default();
+impl<const N: usize> World<N> {
+    fn settled(speeds: [f32; N]) -> Self {
+        let (mut map, dealer, relief) = <(ClusterMap, _, _)>::default();
         map.raise_format(Format(7));
-        map.nodes.extend((0..WORKERS).map(|nth| (name(nth), Node::new("", [Role::Sync]))));
-        let (deals, now) = (vec![Arc::default(); TICKS_TO_FOLLOW], Instant::now());
-        let mut world = Self { speeds, backlogs, deals, map, dealer, relief, now };
-        world.play(90);
+        map.nodes.extend((0..N).map(|nth| (name(nth), Node::new("", [Role::Sync]))));
+        let (history, now) = (vec![[4096 / N; N]; TICKS_TO_ARRIVE], Instant::now());
+        let backlogs = [Duration::ZERO; N];
+        let mut world = Self { speeds, backlogs, history, map, dealer, relief, now };
+        world.play(if speeds.iter().all_equal() { 20 } else { 90 });
         world
     }
 
     fn deal(&self) -> Arc<Deal> {
-        self.deals[TICKS_TO_FOLLOW - 1].clone()
+        self.map.deal().cloned().unwrap_or_default()
     }
 
-    fn owned(&self) -> [usize; WORKERS] {
-        std::array::from_fn(|nth| self.deal().holding(&name(nth)).owned.len())
+    fn owned(&self) -> [usize; N] {
+        let deal = self.deal();
+        std::array::from_fn(|nth| deal.holding(&name(nth)).owned.len())
     }
 
     fn demand(&self, nth: usize) -> f32 {
-        let usual = 4096.0 * (1.0 + 2.0 / HELD_IN_A_UNIT as f32) / WORKERS as f32;
-        0.6 * units_of(&self.deals[0].holding(&name(nth))) as f32 / usual / self.speeds[nth]
+        let owned = self.history[TICKS_TO_ARRIVE - TICKS_TO_FOLLOW][nth];
+        let arriving = owned.saturating_sub(self.history[0][nth]);
+        let shares = (owned + 2 * arriving) as f32 * N as f32 / 4096.0;
+        0.6 * (FIXED + (1.0 - FIXED) * shares) / self.speeds[nth]
     }
 
     /// Returns for how long some worker had more to do than it could.
@@ -59,7 +67,7 @@ impl World {
     fn tick(&mut self) -> bool {
         self.now += TICK;
         let deal = self.deal();
-        for nth in 0..WORKERS {
+        for nth in 0..N {
             let work = self.backlogs[nth] + TICK.mul_f32(self.demand(nth));
             self.backlogs[nth] = work.saturating_sub(TICK);
             let (delay, busy) = (self.backlogs[nth], work.div_duration_f32(TICK).min(1.0));
@@ -72,9 +80,9 @@ impl World {
         if let Some(holdings) = self.dealer.tick(TICK, &self.map) {
             self.map.set_deal(Arc::new(Deal { holdings, ..Deal::default() }));
         }
-        self.deals.remove(0);
-        self.deals.push(self.map.deal().cloned().unwrap_or_default());
-        (0..WORKERS).any(|nth| self.demand(nth) > 1.0)
+        self.history.remove(0);
+        self.history.push(self.owned());
+        (0..N).any(|nth| self.demand(nth) > 1.0)
     }
 }
 
@@ -92,10 +100,10 @@ fn a_worker_in_a_spell_sheds_at_once_fills_nobody_and_is_made_whole_afterwards()
 }
 
 #[test]
-fn uneven_workers_become_about_equally_busy_and_then_nothing_moves() {
+fn slow_machines_are_relieved_before_they_are_full_and_then_nothing_moves() {
     let mut world = World::settled([0.7, 0.85, 1.0, 1.0, 1.2, 1.4]);
     let demands = (0..WORKERS).map(|nth| world.demand(nth)).collect_vec();
-    assert!(demands.iter().all(|it| (0.5..0.68).contains(it)), "{demands:?}");
+    assert!(demands.iter().all(|it| (0.4..0.73).contains(it)), "{demands:?}");
     let before = world.deal();
     world.play(120);
     assert_eq!(world.deal(), before);
@@ -117,7 +125,11 @@ fn speeds_make_no_difference_while_the_workers_have_little_to_do() {
 }
 
 /// How many shards change their owner while `change` is applied before each of so many seconds.
-fn swaps(world: &mut World, seconds: u32, mut change: impl FnMut(&mut World, u32)) -> usize {
+fn swaps<const N: usize>(
+    world: &mut World<N>,
+    seconds: u32,
+    mut change: impl FnMut(&mut World<N>, u32),
+) -> usize {
     let mut swaps = 0;
     for tick in 0..4 * seconds {
         if tick.is_multiple_of(4) {
@@ -125,10 +137,7 @@ fn swaps(world: &mut World, seconds: u32, mut change: impl FnMut(&mut World, u32
         }
         let before = world.deal();
         world.tick();
-        let after = world.deal();
-        let gained =
-            after.holdings.iter().map(|(name, it)| &it.owned - &before.holding(name).owned);
-        swaps += gained.map(|shards| shards.len()).sum::<usize>();
+        swaps += away_from_home(&world.deal(), &before);
     }
     swaps
 }
@@ -141,16 +150,79 @@ fn nothing_goes_back_and_forth_when_the_load_rises_while_workers_stay_slow() {
     assert_eq!(swaps(&mut world, 60, |_, _| {}), 0);
 }
 
-/// A swap to a warm standby loads nothing, so each spell is relieved. It costs at most one way there and back.
+fn away_from_home(now: &Deal, first: &Deal) -> usize {
+    now.holdings.iter().map(|(name, it)| (&it.owned - &first.holding(name).owned).len()).sum()
+}
+
 #[test]
-fn spells_that_pass_from_worker_to_worker_move_no_more_than_each_ones_shards_and_back() {
+fn passing_spells_that_workers_can_carry_are_not_chased() {
+    for lasts in [4, 10] {
+        let mut world = World::settled([1.0; WORKERS]);
+        let pass_on = |world: &mut World, second: u32| {
+            world.speeds = [1.0; WORKERS];
+            world.speeds[(second / lasts) as usize % WORKERS] = 0.65;
+        };
+        assert_eq!(swaps(&mut world, 120, pass_on), 0, "{lasts}");
+    }
+}
+
+#[test]
+fn a_spell_that_is_too_much_moves_only_its_workers_shards_once_and_slows_no_taker() {
     let mut world = World::settled([1.0; WORKERS]);
-    let pass_on = |world: &mut World, second| {
-        world.speeds = [1.0; WORKERS];
-        world.speeds[second as usize / 10 % WORKERS] = 0.5;
+    let (before, places) = (world.owned(), world.deal());
+    let spell = |world: &mut World, second| {
+        world.speeds[0] = if second < 10 { 0.45 } else { 1.0 };
+        assert!(world.backlogs[1..].iter().all(Duration::is_zero), "{:?}", world.owned());
     };
-    let swaps = swaps(&mut world, 120, pass_on);
-    assert!(swaps <= 12 * 2 * 4096 / WORKERS, "{swaps}");
+    let swaps = swaps(&mut world, 70, spell);
+    assert!(swaps <= 2 * before[0], "{swaps}");
+    assert!(away_from_home(&world.deal(), &places) <= 2);
+    assert!(
+        world.deal().holdings.iter().all(|(name, it)| it.held() == places.holding(name).held())
+    );
+}
+
+#[test]
+fn a_very_late_worker_overloads_no_taker() {
+    let mut world = World::settled([1.0; 3]);
+    (world.speeds[0], world.backlogs[0]) = (0.3, 8 * TICK);
+    for _ in 0..40 {
+        world.tick();
+        assert!(world.backlogs[1..].iter().all(|it| *it < TICK / 2), "{:?}", world.owned());
+    }
+    assert!(world.owned()[0] < 4096 / 10, "{:?}", world.owned());
+}
+
+#[test]
+fn noise_moves_nothing_however_busy_the_workers_are() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    let mut dice = StdRng::seed_from_u64(1);
+    for speed in [1.0, 1.4, 2.0] {
+        let mut world = World::settled([speed; WORKERS]);
+        let waver =
+            |world: &mut World, _| world.speeds.fill_with(|| speed * dice.random_range(0.8..1.2));
+        assert_eq!(swaps(&mut world, 60, waver), 0, "{speed}");
+    }
+}
+
+#[test]
+fn a_new_leader_keeps_the_shares_that_the_last_one_has_found() {
+    let mut world = World::settled([0.7, 0.85, 1.0, 1.0, 1.2, 1.4]);
+    (world.dealer, world.relief) = Default::default();
+    assert!(swaps(&mut world, 30, |_, _| {}) <= WORKERS);
+}
+
+#[test]
+fn among_400_workers_each_in_a_spell_is_relieved_and_no_other_falls_behind() {
+    let mut world = World::settled([1.0; 400]);
+    let first = world.deal();
+    world.speeds.iter_mut().step_by(13).for_each(|speed| *speed = 0.45);
+    world.play(4);
+    let is_relieved = |nth| world.demand(nth) < 1.0;
+    assert!((0..400).all(is_relieved), "{:?}", world.owned());
+    world.speeds = [1.0; 400];
+    assert_eq!(world.play(30), Duration::ZERO);
+    assert!(away_from_home(&world.deal(), &first) <= 31);
 }
 
 #[test]
