@@ -16,8 +16,10 @@ use futures::{
 };
 use halyard_health::Planner;
 use openraft::{
-    ChangeMembers, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
-    raft::WriteOption,
+    ChangeMembers, ServerState,
+    async_runtime::WatchReceiver,
+    impls::ProgressResponder,
+    raft::{TransferLeaderRequest, WriteOption},
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -28,9 +30,9 @@ use tokio::{
 
 use crate::{
     ballot::SLOW_SYNC,
-    campaign::LEASE,
+    campaign::{LEASE, vote_and_last_entry},
     machine::Machine,
-    muting::allowance,
+    net::{TakeOver, To},
     plan::{Step, must_go, next_step},
     proposals::Proposals,
     quiet::renew_lease,
@@ -43,15 +45,11 @@ use crate::{
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const TICKS_BETWEEN_STEPS: u32 = 2;
-/// By then the followers will have elected another, if they can.
-const QUORUM_SILENCE: Duration = Duration::from_millis(700);
-/// For a proposal to reach Raft's task on a starved machine.
-const LEASE_TO_SPARE: Duration = Duration::from_millis(30);
 /// How long a handover waits for proposals in flight, and then for the successor.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(300);
 /// How long a successor's slow disk is given for its vote: the round under way, and the next.
 const SLOW_VOTE: Duration = Duration::from_secs(2);
-/// With waits this long, a leader's lease keeps running out.
+/// With waits this long, a leader hardly commits anything.
 const CRIPPLING: Duration = Duration::from_millis(150);
 /// With waits this long, even a slow disk is a better leader.
 const FAILING: Duration = Duration::from_secs(1);
@@ -110,13 +108,29 @@ async fn lead_when_elected<M: Machine>(
         if fitness == Fitness::SlowDisk {
             replica.storage.log.ballot.give_way(SLOW_VOTE);
         }
-        raft.trigger().transfer_leader(successor).await.map_err(io::Error::other)?;
-        drop(timeout(HANDOVER_PATIENCE, until_leading_is(raft, false)).await);
+        let patience = HANDOVER_PATIENCE + replica.patience() - LEASE;
+        let patience = if fitness == Fitness::SlowDisk { SLOW_VOTE } else { patience };
+        timeout(patience, hand_over(replica, raft, successor)).await.unwrap_or(Ok(()))?;
     }
 }
 
-/// Serves one spell after another while Raft leads. A spell ends when Raft refuses a proposal, as it
-/// does while its lease has run out.
+/// Has the successor campaign at once, and returns when that has deposed this replica. If it never
+/// does, this one simply leads on. After openraft's own handover it would take no write for seconds.
+async fn hand_over(replica: &Replica, raft: &Raft, successor: ReplicaId) -> io::Result<()> {
+    let (vote, last) = vote_and_last_entry(raft).await?;
+    let stored = raft.metrics().borrow_watched().membership_config.clone();
+    let is_own = vote.committed && vote.leader_id.voted_for == replica.storage.id;
+    if let Some(node) = stored.get_node(&successor).filter(|_| is_own) {
+        let address = replica.members.borrow().locate(node).address.clone();
+        let to = To { group: replica.group, replica: successor };
+        let take_over = TakeOver(to, TransferLeaderRequest::new(vote, successor, last));
+        drop(replica.network.call(&address, take_over).await);
+    }
+    until_leading_is(raft, false).await
+}
+
+/// Serves one spell after another while Raft leads. A spell ends when Raft refuses a proposal, or the
+/// quorum has long been silent.
 async fn take_proposals<M: Machine>(
     replica: &Replica,
     raft: &Raft,
@@ -126,6 +140,10 @@ async fn take_proposals<M: Machine>(
     let leads = || raft.server_metrics().borrow_watched().state == ServerState::Leader;
     while leads() && !is_leaving.load(Relaxed) {
         replica.opening.send_replace(None);
+        if is_quorum_silent_for(replica, raft, replica.patience()) {
+            sleep(RETRY_INTERVAL).await;
+            continue;
+        }
         renew_lease(replica, raft).await;
         // Once this is applied, so is everything that any earlier leadership will ever commit.
         let opened = raft.client_write(Proposal::opening()).await;
@@ -195,7 +213,6 @@ async fn forward(
                 let writes: Vec<_> = earlier.chain([(last, Some(responder))]).collect();
                 let in_this_term = WriteOption::default().with_leader(opening.leader_id);
                 renew_lease(replica, raft).await;
-                until_lease_will_last(replica, raft).await;
                 if raft.write_many(writes).with_option(in_this_term).await.is_err() {
                     return;
                 }
@@ -211,25 +228,15 @@ async fn forward(
     }
 }
 
-/// A starved leader's lease keeps running out between two answers. A proposal that Raft refused then
-/// would end the spell, and everything pending would be decided again. So it waits for the next answer.
-async fn until_lease_will_last(replica: &Replica, raft: &Raft) {
-    let mut before = LEASE / 2;
-    while !allowance(replica).is_zero() && raft.voter_ids().count() > 1 {
-        let silence = replica.quorums_silence(raft);
-        if silence < std::mem::replace(&mut before, silence).min(LEASE - LEASE_TO_SPARE) {
-            return;
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
+fn is_quorum_silent_for(replica: &Replica, raft: &Raft, time: Duration) -> bool {
+    replica.quorums_silence(raft) > time && raft.voter_ids().count() > 1
 }
 
+/// By then the followers will have elected another, if they can.
 async fn quorum_silence(replica: &Replica, raft: &Raft) {
     loop {
         replica.pulse.ticks(1).await;
-        if replica.quorums_silence(raft) > QUORUM_SILENCE + allowance(replica)
-            && raft.voter_ids().count() > 1
-        {
+        if is_quorum_silent_for(replica, raft, replica.patience() + LEASE) {
             return;
         }
     }
@@ -337,7 +344,7 @@ async fn possible_step(
             }
         };
         let node = node_of(successor);
-        let fitness = Survey::new(&replica.network, replica.group).rehearse(node).await;
+        let fitness = Survey::of_members(replica).rehearse(node).await;
         let report = reports.get_mut(&node.name).expect("a successor has reported");
         match fitness {
             Fitness::Fit(round_trip) => {
@@ -365,7 +372,7 @@ pub async fn reaches_majority(replica: &Replica, raft: &Raft, term: Option<u64>)
     let stored = raft.metrics().borrow_watched().membership_config.clone();
     let peers = stored.voter_ids().filter(|id| *id != replica.storage.id);
     let members = replica.members.borrow().clone();
-    let survey = &Survey::new(&replica.network, replica.group);
+    let survey = &Survey::of_members(replica);
     let peers = peers.filter_map(|id| stored.get_node(&id)).map(|node| members.locate(node));
     let call = |node| async move {
         match term {

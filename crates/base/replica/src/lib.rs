@@ -5,7 +5,6 @@
 //! comes back with an old, empty or damaged disk: see `recovery`, and `docs/recovery.md`.
 
 mod archiving;
-mod backoff;
 mod backup;
 mod ballot;
 mod caches;
@@ -21,6 +20,7 @@ mod machine;
 mod muting;
 mod net;
 mod pace;
+mod patience;
 mod plan;
 mod proposals;
 mod quiet;

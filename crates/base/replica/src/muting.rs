@@ -3,7 +3,7 @@
 //! openraft can do the same, but would take a [quiet](crate::quiet) group for one without a quorum.
 //!
 //! On a starved machine answers are only late, and an election would cost more than waiting for them.
-//! So such a leader bears a longer silence. If its own appends are late, its followers replace it anyway.
+//! So such a leader [bears](crate::patience) a longer silence. If its own appends are late, its followers replace it anyway.
 
 use std::{convert::Infallible, io, time::Duration};
 
@@ -13,11 +13,6 @@ use crate::{campaign::LEASE, replica::Replica, types::Raft};
 
 /// Enough for the followers' leases to run out, and for an election. It then tries for as long again.
 const SPELL: Duration = LEASE.saturating_mul(3);
-/// An append and its answer wait for the processor several times, where a tick does once.
-const WAITS_IN_A_ROUND: u32 = 4;
-/// So much starvation is none.
-const HICCUPS: Duration = Duration::from_millis(100);
-const MOST_ALLOWANCE: Duration = SPELL.saturating_mul(2);
 
 pub async fn mute_without_quorum(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
     let mut elected = None;
@@ -29,15 +24,10 @@ pub async fn mute_without_quorum(replica: &Replica, raft: &Raft) -> io::Result<I
             let (_, since) =
                 elected.get_or_insert_with(|| (replica.storage.term(), Instant::now()));
             let silence = since.elapsed().min(replica.quorums_silence(raft));
-            is_muted_after(silence.saturating_sub(allowance(replica)))
+            is_muted_after(silence.saturating_sub(replica.patience() - LEASE))
         };
         replica.is_muted.send_if_modified(|was| std::mem::replace(was, is_muted) != is_muted);
     }
-}
-
-/// How much longer than usual this leader bears its quorum's silence. Zero unless it is starved.
-pub fn allowance(replica: &Replica) -> Duration {
-    MOST_ALLOWANCE.min(WAITS_IN_A_ROUND * replica.pulse.starvation().saturating_sub(HICCUPS))
 }
 
 fn is_muted_after(silence: Duration) -> bool {

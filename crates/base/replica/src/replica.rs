@@ -21,7 +21,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    campaign::LEASE,
+    campaign::{LEASE, campaign},
     disk::{Disk, View, blocking},
     doubt::{Doubt, Doubts},
     generation::{Allegiance, Lineage},
@@ -157,8 +157,8 @@ pub struct Replica {
     /// See [`muting`](crate::muting).
     pub is_muted: watch::Sender<bool>,
     pub quiet: Arc<Mutex<Quiet>>,
-    /// As far as [`backoff`](crate::backoff) is concerned.
-    pub may_campaign: AtomicBool,
+    /// See [`Self::patience`].
+    pub learnt_patience: Mutex<Duration>,
     pub closing: CancellationToken,
     pub stop: CancellationToken,
 }
@@ -212,7 +212,7 @@ impl Replica {
             reopen: Notify::new(),
             is_muted: watch::Sender::default(),
             quiet: Arc::default(),
-            may_campaign: AtomicBool::new(true),
+            learnt_patience: Mutex::default(),
             closing: CancellationToken::new(),
             stop: CancellationToken::new(),
         }
@@ -310,7 +310,7 @@ impl Replica {
 
     /// The reports of those among `nodes` that answer in time.
     pub async fn ask(&self, nodes: &[Member]) -> Reports {
-        let survey = &Survey::new(&self.network, self.group);
+        let survey = &Survey::of_members(self);
         self.gather(nodes, |peer| async move { survey.report(&peer).await }).await
     }
 
@@ -347,7 +347,7 @@ impl Replica {
         drop(starting);
         // Its followers give up its lease as they enter the term, so the election is quick.
         if led && reaches_majority(self, &raft, Some(term)).await {
-            raft.trigger().elect(true).await.map_err(io::Error::other)?;
+            campaign(&raft).await?;
         }
         Ok(())
     }

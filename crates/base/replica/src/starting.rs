@@ -27,8 +27,7 @@ use self::{
     warning::warn_peers,
 };
 use crate::{
-    backoff::hold_back_hasty_elections,
-    campaign::{LEASE, campaign_when_leader_is_silent},
+    campaign::{RAFTS_LEASE, campaign, campaign_without_a_leader},
     generation::Generation,
     host::Replicas,
     leading::lead,
@@ -36,6 +35,7 @@ use crate::{
     muting::mute_without_quorum,
     net::Peers,
     pace::TICK,
+    patience::adapt_patience,
     proposals::Proposals,
     quiet::{Roll, send_heartbeats},
     rebuilds::Rebuilds,
@@ -49,8 +49,8 @@ use crate::{
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const BIRTH_CAMPAIGNS: u32 = 30;
 
-/// openraft takes the upper bound as the lease.
-const ELECTION_TIMEOUT_MS: (u64, u64) = (150, LEASE.as_millis() as u64);
+/// A successor waits for the leader's last entry for the lower bound. The upper one is openraft's lease.
+const ELECTION_TIMEOUT_MS: (u64, u64) = (150, RAFTS_LEASE.as_millis() as u64);
 
 fn raft_config(replica: &Replica) -> Config {
     let (min, max) = ELECTION_TIMEOUT_MS;
@@ -63,7 +63,7 @@ fn raft_config(replica: &Replica) -> Config {
         heartbeat_interval: TICK.as_millis() as u64,
         heartbeat_min_interval: Some(30),
         enable_pre_vote: Some(true),
-        // Until it has caught up.
+        // See `campaign`.
         enable_elect: false,
         enable_leader_restore: Some(false),
         // Recovery is what makes a follower with a shortened log safe.
@@ -194,11 +194,7 @@ async fn serve<M: Machine>(
         if admission == Admission::Born {
             campaign_as_peers_are_born(replica, &raft, term).await?;
         }
-        tokio::try_join!(
-            campaign_when_leader_is_silent(replica, &raft),
-            hold_back_hasty_elections(replica, &raft),
-            note_lineages(replica)
-        )
+        note_lineages(replica).await
     };
     let (heartbeats, purging) =
         (send_heartbeats(replica, &raft, roll), purge_old_entries(replica, &raft, &rebuilds));
@@ -206,6 +202,8 @@ async fn serve<M: Machine>(
     let muting = mute_without_quorum(replica, &raft);
     let (never, ..) = tokio::try_join!(
         muting,
+        adapt_patience(replica, &raft),
+        campaign_without_a_leader(replica, &raft),
         leading,
         following,
         heartbeats,
@@ -231,9 +229,9 @@ async fn catch_up(replica: &Replica, raft: &Raft, admission: Admission) -> io::R
         match state {
             State::Ready => break,
             State::Applying { .. } if state != before => {
-                raft.runtime_config().elect(true);
-                if !is_led && (is_preferred(replica) || admission == Admission::Founded) {
-                    raft.trigger().elect(true).await.map_err(io::Error::other)?;
+                let is_first = is_preferred(replica) || admission == Admission::Founded;
+                if !is_led && (is_first || raft.voter_ids().count() == 1) {
+                    campaign(raft).await?;
                 }
                 continue;
             }
@@ -268,7 +266,7 @@ async fn campaign_as_peers_are_born(replica: &Replica, raft: &Raft, term: u64) -
         if !is_preferred(replica) || replica.storage.term() > term {
             break;
         }
-        raft.trigger().elect(true).await.map_err(io::Error::other)?;
+        campaign(raft).await?;
     }
     Ok(())
 }

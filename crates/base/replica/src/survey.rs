@@ -60,9 +60,15 @@ impl<'a> Survey<'a> {
         Self { network, group, patience, silence, asker: None, witness: OnceCell::new() }
     }
 
+    /// One that waits for as long as the group's members have lately needed.
+    pub fn of_members(asker: &'a Replica) -> Self {
+        let patience = REPLICA_PATIENCE.max(asker.patience());
+        Self { patience, ..Self::new(&asker.network, asker.group) }
+    }
+
     /// One that can also ask the log.
     pub fn by(asker: &'a Replica) -> Self {
-        let survey = Self { asker: Some(asker), ..Self::new(&asker.network, asker.group) };
+        let survey = Self { asker: Some(asker), ..Self::of_members(asker) };
         match &*asker.phase.borrow() {
             Phase::Waiting(peers) if !peers.is_empty() => {
                 Self { patience: WAITING_PATIENCE, silence: SILENCE, ..survey }

@@ -19,7 +19,7 @@ use super::{
     Refusal, Rehearse, RollCall, StillLeads, TakeOver, To, Warn, snapshots,
 };
 use crate::{
-    campaign::LEASE,
+    campaign::{self, LEASE},
     disk::Space,
     host::Replicas,
     leading::{Fitness, fitness},
@@ -278,11 +278,11 @@ async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, 
         return Err(Refusal::Recovering);
     }
     if !ask.is_pre_vote {
-        let response = raft.vote(ask.request).await.map_err(failed)?;
+        let response = campaign::vote(&replica, &raft, ask.request).await?;
         return ensure_not_shunned(&replica, &candidate).map(|()| response);
     }
     let term = term_to_enter(ask.request.vote.leader_id.term);
-    let response = raft.pre_vote(ask.request).await.map_err(failed)?;
+    let response = campaign::pre_vote(&replica, &raft, &ask.request).await?;
     if response.vote_granted {
         replica.use_up_terms(&raft, term).await?;
     }

@@ -193,7 +193,7 @@ struct AskVote {
 }
 
 #[derive(Serialize, Deserialize)]
-struct TakeOver(To, TransferLeaderRequest<Types>);
+pub struct TakeOver(pub To, pub TransferLeaderRequest<Types>);
 
 /// Has a follower work on a [snapshot](snapshots) that reflects at least this entry.
 #[derive(Serialize, Deserialize)]

@@ -32,6 +32,7 @@ const ASK_INTERVAL_PER_PEER: Duration = Duration::from_millis(10);
 const ASK_LOG_INTERVAL: Duration = Duration::from_millis(200);
 /// Once in so many tries, a replica that is stuck asks more widely or afresh.
 pub const WIDER_TRY: u64 = 20;
+const TRIES_PER_OTHER_NODE: u64 = 2;
 /// Nodes that start together need no grant.
 const WAIT_FOR_STARTERS: Duration = Duration::from_secs(2);
 const FIRST_COMPLAINT: Duration = Duration::from_secs(2);
@@ -79,8 +80,10 @@ pub async fn wait_for_peers(
     loop {
         tries += 1;
         let before = replica.state();
+        // In a large cluster that starts whole, each store would otherwise call every other.
+        let others = replica.members.borrow().others.len() as u64;
         let round = Round {
-            is_wide: tries % WIDER_TRY == 0,
+            is_wide: tries % WIDER_TRY.max(TRIES_PER_OTHER_NODE * others) == 0,
             term: before.term_for_peers(),
             may_ask_log: replica.may_be_granted(),
             is_impatient: began.elapsed() >= WAIT_FOR_STARTERS,

@@ -295,17 +295,21 @@ fn a_replica_starts_although_every_answer_to_it_takes_over_half_a_second() {
     cluster.settle();
 }
 
-/// A known issue: the first half asserts the fault. Starved machines answer as late as these links.
+/// Starved machines answer as late as these links.
 #[test]
-fn nobody_leads_while_every_answer_outlasts_the_lease_and_the_group_recovers_afterwards() {
+fn a_group_whose_every_answer_outlasts_the_lease_elects_a_leader_and_keeps_it() {
     let mut cluster = Cluster::started(3, 0);
     (0..3).for_each(|node| cluster.kill(node));
     (0..3).for_each(|node| cluster.delay(node, 400));
     (0..3).for_each(|node| cluster.start(node));
-    eventually("all take part", || {
-        (0..3).all(|node| !matches!(cluster.status(node).phase, Phase::Waiting(_))).then_some(())
+    let terms = |cluster: &Cluster| [0, 1, 2].map(|node| cluster.status(node).term);
+    eventually("a leader lasts", || {
+        cluster.write(1);
+        let before = terms(&cluster);
+        sleep(A_WHILE);
+        cluster.write(1);
+        (terms(&cluster) == before).then_some(())
     });
-    (0..5).for_each(|_| cluster.assert_no_leader_for_a_while());
 
     (0..3).for_each(|node| cluster.delay(node, 0));
     cluster.write(10);
