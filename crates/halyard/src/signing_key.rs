@@ -30,13 +30,13 @@ use tokio::{
 use crate::config::Address;
 
 const STORES_ASKED_FIRST: usize = 3;
-/// The first stores by name, which are compared with every node that signs.
+/// Nodes are asked so many at a time, in one order.
 const ANCHORS: usize = 9;
-/// Of further stores, and of sync nodes.
-const OTHERS_ASKED: usize = 9;
 const ROUNDS: usize = 30;
-/// A node or a partition that is down delays a start by no more than this.
+/// A node or a partition that is down delays a start by about this.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// On top of that. An anchor takes a handshake from every node, and must not pass for down meanwhile.
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -76,25 +76,74 @@ fn judge<'a>(ours: &str, signers: impl Iterator<Item = &'a Signer>) -> Verdict {
     }
 }
 
-/// Every pair that holds an anchor is compared, which links all nodes with few connections. One that the
-/// map has as down may be starting just now.
-fn whom_to_ask<'a>(own: &str, nodes: &'a BTreeMap<String, Node>) -> Vec<(&'a String, &'a Node)> {
-    let is_store = |(_, it): &(&String, &Node)| it.roles.contains(&Role::Store);
-    let signers = nodes.iter().filter(|it| is_store(it) || it.1.roles.contains(&Role::Sync));
-    let (mut asked, syncs): (Vec<_>, Vec<_>) = signers.partition(is_store);
-    let stores = asked.split_off(ANCHORS.min(asked.len()));
-    let most = if asked.iter().any(|(name, _)| *name == own) { usize::MAX } else { OTHERS_ASKED };
-    for mut rest in [stores, syncs] {
-        rest.sort_by_key(|(name, node)| (*name == own, !node.live));
-        asked.extend(rest.into_iter().take(most));
-    }
-    asked.retain(|(name, _)| *name != own);
-    asked
+/// Every node that signs, with the stores first. One that the map has as down may be starting just now.
+fn signers(nodes: &BTreeMap<String, Node>) -> Vec<(&String, &Node)> {
+    let is_store = |node: &Node| node.roles.contains(&Role::Store);
+    let signers = nodes.iter().filter(|(_, it)| is_store(it) || it.roles.contains(&Role::Sync));
+    signers.sorted_by_key(|(_, node)| !is_store(node)).collect()
 }
 
-async fn ask<'a>(network: &Network, nodes: Vec<(&'a String, String)>) -> Vec<(&'a String, Signer)> {
+#[derive(Debug, PartialEq)]
+enum Step {
+    Start,
+    AskAgain,
+    AskNext,
+    AskAll,
+}
+
+/// A node starts only once it has seen its key on one that has started, or has compared it with everyone's.
+/// So all that have started share one key. Only the first few that are up, the *anchors*, ask everyone
+/// when all start together, and the others wait for one of them. These are the answers of such a few.
+fn step<'a>(ours: &str, is_anchor: bool, signers: impl Iterator<Item = &'a Signer>) -> Step {
+    let signers = Vec::from_iter(signers);
+    if signers.iter().any(|signer| signer.key != ours) {
+        Step::AskAll
+    } else if signers.iter().any(|signer| signer.has_started) {
+        Step::Start
+    } else if is_anchor {
+        Step::AskAll
+    } else if signers.is_empty() {
+        Step::AskNext
+    } else {
+        Step::AskAgain
+    }
+}
+
+/// Whether a node that has started is seen to have our key, without asking everyone.
+async fn has_witness(cluster: &Cluster, ours: &str) -> bool {
+    let map = cluster.map();
+    let (signers, mut first) = (signers(&map.nodes), 0);
+    for round in 0..ROUNDS as u32 {
+        let few = signers.iter().skip(first).take(ANCHORS);
+        let is_anchor = few.clone().any(|(name, _)| *name == cluster.name());
+        let answers = ask_others(cluster, few.copied()).await;
+        match step(ours, is_anchor, answers.iter().map(|(_, signer)| signer)) {
+            Step::Start => return true,
+            Step::AskAll => return false,
+            Step::AskNext => first += ANCHORS,
+            Step::AskAgain => sleep(RETRY_PAUSE * (1 + round)).await,
+        }
+    }
+    false
+}
+
+async fn ask_others<'a>(
+    cluster: &Cluster,
+    nodes: impl Iterator<Item = (&'a String, &'a Node)>,
+) -> Vec<(&'a String, Signer)> {
+    let others = nodes.filter(|(name, _)| *name != cluster.name());
+    let others = Vec::from_iter(others.map(|(name, it)| (name, it.address.clone())));
+    let patience = PATIENCE + PATIENCE_PER_NODE * cluster.map().nodes.len() as u32;
+    ask(cluster.network(), others, patience).await
+}
+
+async fn ask<'a>(
+    network: &Network,
+    nodes: Vec<(&'a String, String)>,
+    patience: Duration,
+) -> Vec<(&'a String, Signer)> {
     let answers = nodes.into_iter().map(async |(name, address)| {
-        Some((name, timeout(PATIENCE, network.call(&address, WhichKey)).await.ok()?.ok()?))
+        Some((name, timeout(patience, network.call(&address, WhichKey)).await.ok()?.ok()?))
     });
     Vec::from_iter(join_all(Vec::from_iter(answers)).await.into_iter().flatten())
 }
@@ -116,7 +165,7 @@ pub async fn require_that_of(
 ) -> Result<()> {
     let ours = identity.key_id().to_string();
     let stores = stores.iter().take(STORES_ASKED_FIRST).map(|(name, at)| (name, at.to_string()));
-    let answers = ask(network, Vec::from_iter(stores)).await;
+    let answers = ask(network, Vec::from_iter(stores), PATIENCE).await;
     match answers.iter().any(|(_, signer)| signer.has_started && signer.key != ours) {
         true => Err(refusal(&ours, &answers)),
         false => Ok(()),
@@ -131,12 +180,14 @@ pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()
     network.on::<WhichKey>(move |WhichKey| {
         std::future::ready(Signer { key: key.clone(), has_started: flag.load(SeqCst) })
     });
+    if has_witness(cluster, &ours).await {
+        has_started.store(true, SeqCst);
+        return Ok(());
+    }
     let mut round = 0;
     loop {
         let map = cluster.map();
-        let asked = whom_to_ask(cluster.name(), &map.nodes);
-        let asked = Vec::from_iter(asked.into_iter().map(|(name, it)| (name, it.address.clone())));
-        let answers = ask(network, asked).await;
+        let answers = ask_others(cluster, signers(&map.nodes).into_iter()).await;
         round += 1;
         match judge(&ours, answers.iter().map(|(_, signer)| signer)) {
             Verdict::Start => {
@@ -204,12 +255,16 @@ mod tests {
     use super::*;
 
     /// One letter for each other node's key, a capital if it has started. Ours is `a`.
-    fn verdict(others: &str) -> Verdict {
+    fn answers(others: &str) -> Vec<Signer> {
         let signer = |key: char| Signer {
             key: key.to_lowercase().collect(),
             has_started: key.is_uppercase(),
         };
-        judge("a", Vec::from_iter(others.chars().map(signer)).iter())
+        others.chars().map(signer).collect()
+    }
+
+    fn verdict(others: &str) -> Verdict {
+        judge("a", answers(others).iter())
     }
 
     #[test]
@@ -220,29 +275,21 @@ mod tests {
     }
 
     #[test]
-    fn a_store_and_any_other_signer_ask_each_other_although_the_map_has_them_down() {
-        let down = |role| Node { live: false, ..Node::new("", [role]) };
-        let mut nodes =
-            BTreeMap::from_iter((10..30).map(|nth| (format!("sync-{nth}"), down(Role::Sync))));
-        nodes.insert("log".into(), down(Role::Log));
-        nodes.insert("the-store".into(), down(Role::Store));
-        nodes.insert("a-store".into(), down(Role::Store));
-        assert_eq!(whom_to_ask("a-store", &nodes).len(), 21);
-        let asked = whom_to_ask("sync-10", &nodes);
-        assert_eq!((asked[1].0.as_str(), asked.len()), ("the-store", 2 + OTHERS_ASKED));
+    fn only_one_that_has_started_with_the_same_key_spares_a_node_from_asking_everyone() {
+        let step = |is_anchor, others| step("a", is_anchor, answers(others).iter());
+        for is_anchor in [true, false] {
+            assert_eq!(step(is_anchor, "aA"), Step::Start);
+            assert_eq!(["Ab", "B", "b"].map(|it| step(is_anchor, it)), [const { Step::AskAll }; 3]);
+        }
+        assert_eq!([step(true, "aa"), step(true, "")], [Step::AskAll, Step::AskAll]);
+        assert_eq!([step(false, "aa"), step(false, "")], [Step::AskAgain, Step::AskNext]);
     }
 
     #[test]
-    fn among_hundreds_only_the_anchors_ask_everyone_and_everyone_asks_them() {
-        let node = |role: Role, nth| (format!("{role}-{nth:03}"), Node::new("", [role]));
-        let stores = (0..150).map(|nth| node(Role::Store, nth));
-        let nodes = BTreeMap::from_iter(stores.chain((0..500).map(|nth| node(Role::Sync, nth))));
-        let anchors = Vec::from_iter(nodes.keys().take(ANCHORS));
-        for name in nodes.keys() {
-            let asked = Vec::from_iter(whom_to_ask(name, &nodes).into_iter().map(|it| it.0));
-            let count = if anchors.contains(&name) { 649 } else { ANCHORS + 2 * OTHERS_ASKED };
-            assert_eq!(asked.len(), count);
-            assert!(anchors.iter().all(|anchor| asked.contains(anchor) != (*anchor == name)));
-        }
+    fn every_signer_is_listed_although_the_map_has_it_down_and_stores_come_first() {
+        let down =
+            |(name, role)| (String::from(name), Node { live: false, ..Node::new("", [role]) });
+        let nodes = [("a", Role::Sync), ("b", Role::Log), ("c", Role::Store), ("d", Role::Sync)];
+        assert_eq!(signers(&nodes.map(down).into()).iter().map(|it| it.0).join(""), "cad");
     }
 }

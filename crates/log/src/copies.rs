@@ -24,6 +24,7 @@ use tokio::{
 use crate::{Origin, audits::ANSWER_WAIT, leader::Leader};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const PAUSE_PER_NODE: Duration = Duration::from_millis(2);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Or has begun empty, and so cannot vouch either.
@@ -68,8 +69,9 @@ impl Folder {
                 || (began_empty && is_unused(log))
         };
         if *self.is_copy.borrow() {
+            // Every store of a new cluster asks, so each does less often where there are many.
             while !cluster.frontier().await.is_ok_and(|log| is_whole(&log)) {
-                sleep(RETRY_INTERVAL).await;
+                sleep(RETRY_INTERVAL.max(PAUSE_PER_NODE * cluster.map().nodes.len() as u32)).await;
             }
             self.is_copy.send_replace(false);
             while !self.on_disk(renew).await {

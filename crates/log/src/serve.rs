@@ -5,6 +5,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     admin::{self, AuditAll, NoDiskWentBack},
     calls::{GetFrontier, Heartbeat, Petition, ReportLoss},
+    frontiers::RenewFrontier,
     shards,
 };
 use halyard_wire::{Message, Network};
@@ -21,6 +22,10 @@ use crate::{
 
 pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, leader, async |leader, GetFrontier| leader.fence().await);
+    serve(network, leader, async |leader, known: RenewFrontier| {
+        let frontier = leader.fence().await?;
+        Ok(known.answer(&frontier, &leader.tail.borrow()))
+    });
     serve(network, leader, async |leader, Peek| Peeked {
         is_sealed: leader.is_sealed(),
         frontier: leader.frontier(),

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     Cluster, Feed,
     calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat, MapNews},
+    frontiers::RenewFrontier,
     shards,
 };
 use halyard_model::{Result, Role};
@@ -29,6 +30,14 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     pass_up(cluster, move |_, GetFrontier| {
         let feed = fresh.clone();
         async move { feed.fresh_or_provisional().await }
+    });
+    let fresh = feed.clone();
+    pass_up(cluster, move |_, known: RenewFrontier| {
+        let feed = fresh.clone();
+        async move {
+            let frontier = feed.fresh_or_provisional().await?;
+            Ok(known.answer(&frontier, &feed.tail().borrow()))
+        }
     });
     let tail = feed.tail().clone();
     pass_up(cluster, move |cluster, Heartbeat { reports, map_version }| {

@@ -25,9 +25,7 @@ use crate::{
     Batcher,
     admin::{AuditAll, Audited},
     bodies::{Bodies, Source},
-    calls::{
-        FetchPackedBody, GetFrontier, GetRoster, Leading, Licensing, Petition, Report, ReportLoss,
-    },
+    calls::{FetchPackedBody, GetRoster, Leading, Licensing, Petition, Report, ReportLoss},
     heartbeats::Heartbeats,
     licences::{RollCalls, roll_calls},
     links::{Links, Seeds},
@@ -86,7 +84,7 @@ impl Cluster {
         let get_frontier = move |_| {
             let links = asking.clone();
             async move {
-                let frontier = links.ask_log(GetFrontier).await?;
+                let frontier = links.frontier().await?;
                 links.learn_splits(&frontier.map);
                 Ok(frontier)
             }

@@ -12,6 +12,7 @@ pub mod calls;
 mod cluster;
 mod exchange;
 mod feed;
+pub mod frontiers;
 mod heartbeats;
 pub mod licences;
 mod links;

@@ -39,12 +39,7 @@ use halyard_protocol::{
 use tokio::time::{sleep_until, timeout};
 
 use self::post::Post;
-use crate::{
-    Batcher, Cluster,
-    calls::{GetFrontier, Licensing},
-    links::Links,
-    next_tick,
-};
+use crate::{Batcher, Cluster, calls::Licensing, links::Links, next_tick};
 
 #[cfg(test)]
 mod model;
@@ -81,7 +76,7 @@ pub(crate) fn roll_calls(links: &Arc<Links>) -> RollCalls {
 }
 
 async fn call_roll(links: Arc<Links>, shards: Vec<Option<Shard>>) -> Result<Arc<RollCall>> {
-    let map = links.ask_log(GetFrontier).await?.map.clone();
+    let map = links.frontier().await?.map.clone();
     let mut listed = Vec::from_iter(map.licences().keys().copied());
     listed.retain(|licence| shards.iter().any(|shard| concerns(&map, *licence, *shard)));
     let ask = |licence: &Licence| timeout(PATIENCE, catch_up(&links, &map, *licence));
@@ -96,7 +91,7 @@ fn address_of(map: &ClusterMap, licence: Licence) -> Option<&str> {
 
 async fn catch_up(links: &Links, map: &ClusterMap, licence: Licence) -> Result<()> {
     let address =
-        address_of(map, licence).ok_or_else(|| Error::unavailable("a worker has left"))?;
+        address_of(map, licence).ok_or_else(|| Error::unavailable("a sync node has left"))?;
     links.call_node(address, CatchUp(licence)).await?
 }
 
@@ -190,7 +185,8 @@ impl Cluster {
                 .await
                 .map(drop)
         };
-        let why = "a worker is silent, and so is a partition that it could write to";
+        let why =
+            "a sync node does not answer, and neither does a partition that it could write to";
         let enforced = Box::pin(timeout(GIVE_UP_AFTER, enforcing)).await;
         enforced.unwrap_or_else(|_| Err(Error::unavailable(why))).map_err(Error::unavailable)
     }
@@ -204,7 +200,8 @@ impl Cluster {
             }
             Ok(())
         };
-        let silent = |_| Error::unavailable("the change is stored, but a worker is silent");
+        let silent =
+            |_| Error::unavailable("the change is stored, but a sync node has not confirmed it");
         timeout(GIVE_UP_AFTER, waiting).await.map_err(silent)?
     }
 
@@ -252,7 +249,9 @@ impl Cluster {
         let retire_others = async {
             loop {
                 sleep_until(next_tick(self.network(), TEND_EVERY)).await;
-                let orphans = self.orphans();
+                // Those of this post are retired below, since their holder is surely dead.
+                let mut orphans = self.orphans();
+                orphans.retain(|licence| !post.has_had(licence.process()));
                 if !orphans.is_empty() && self.bar(&orphans, async || None).await.is_ok() {
                     self.licensing().retired.extend(orphans);
                 }

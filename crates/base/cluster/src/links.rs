@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use halyard_exchange::{Duty, Mark};
-use halyard_model::{ClusterMap, Error, Node, PartitionId, PerPartition, Placement, Result, Role};
+use halyard_model::{
+    ClusterMap, Error, Frontier, Node, PartitionId, PerPartition, Placement, Result, Role,
+};
 use halyard_wire::{Message, Network};
 use itertools::Itertools;
 use parking_lot::RwLock;
@@ -65,6 +67,8 @@ pub struct Links {
     pub map_with_deal: watch::Sender<Arc<ClusterMap>>,
     /// Where the log was in the last answer to a heartbeat, and when that came.
     pub last_heard: RwLock<Option<(Mark, Instant)>>,
+    /// The last that this node has asked for.
+    pub last_frontier: RwLock<Option<Arc<Frontier>>>,
     /// Without the addresses that have left the map, where an old copy of the log may yet boot.
     configured_log: RwLock<Vec<String>>,
     /// These two are worked out once for each map, because that looks at every node.
@@ -109,6 +113,7 @@ impl Links {
             map: watch::Sender::default(),
             map_with_deal: watch::Sender::default(),
             last_heard: RwLock::default(),
+            last_frontier: RwLock::default(),
             configured_log: RwLock::new(seeds.log),
             go_betweens: RwLock::default(),
             to_log: Route::default(),
@@ -269,8 +274,17 @@ impl Links {
     ) -> Result<T> {
         let candidates = || {
             let map = self.map.borrow();
-            let nodes = |placement| topology::read_candidates(&map, placement, &self.name);
-            self.candidates(placement(&map, id).map(nodes).unwrap_or_default())
+            let Some(placement) = placement(&map, id) else { return self.candidates(Vec::new()) };
+            let mut nodes = topology::read_candidates(&map, placement, &self.name);
+            // A preferred leader that does not lead has given way, and is probably slow.
+            let preferred = placement.replicas.first().and_then(|name| map.nodes.get(name));
+            let leader = self.routes(id).leader.last_to_answer();
+            if let Some((preferred, leader)) = preferred.zip(leader)
+                && ![&leader, self.network.address()].contains(&&*preferred.address)
+            {
+                nodes.sort_by_key(|address| *address == preferred.address);
+            }
+            self.candidates(nodes)
         };
         self.routes(id).replica.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
     }
@@ -307,10 +321,15 @@ impl Links {
         leader.sought_for().max(quick_reads.sought_for()).max(replica.sought_for())
     }
 
+    /// The one that has lately taken this node's writes, or else the preferred one.
     fn leader_first(&self, id: PartitionId) -> Candidates {
         let map = self.map.borrow();
         let nodes = |placement| topology::leader_candidates(&map, placement);
-        self.candidates(placement(&map, id).map(nodes).unwrap_or_default())
+        let mut nodes = placement(&map, id).map(nodes).unwrap_or_default();
+        if let Some(leader) = self.routes(id).leader.last_to_answer() {
+            nodes.sort_by_key(|address| *address != leader);
+        }
+        self.candidates(nodes)
     }
 
     fn routes(&self, id: PartitionId) -> &PartitionRoutes {

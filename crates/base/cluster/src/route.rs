@@ -162,6 +162,11 @@ impl Route {
         }
     }
 
+    /// The node that has lately answered.
+    pub fn last_to_answer(&self) -> Option<String> {
+        self.memory.last_to_answer(Instant::now())
+    }
+
     pub fn sought_for(&self) -> Duration {
         self.pauses.length_of_outage()
     }

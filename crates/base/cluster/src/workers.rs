@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use halyard_model::{Frontier, PartitionId, Result, Role};
+use halyard_model::{Frontier, PartitionId, Result, Role, affinity, now_ms};
 use halyard_protocol::{absences::IsAbsent, history::LocateMember};
 use halyard_wire::Message;
+use itertools::Itertools;
 use rand::seq::IteratorRandom;
 use tokio::time::timeout;
 
@@ -13,14 +14,24 @@ use crate::Cluster;
 
 /// After this long without a worker's answer, every partition is asked instead.
 const WORKER_WAIT: Duration = Duration::from_millis(500);
+const FEW_WORKERS: usize = 4;
+const SAME_WORKERS_FOR_MS: u64 = 10_000;
 
 impl Cluster {
-    /// The address of one at random.
     pub fn another_worker(&self) -> Option<String> {
-        let map = self.map();
-        let workers = map.nodes.values().filter(|node| node.serves(Role::Sync));
-        let others = workers.map(|node| &node.address).filter(|it| *it != self.network().address());
-        others.choose(&mut rand::rng()).cloned()
+        self.another_worker_that(|_| true)
+    }
+
+    /// The address of one of a few that `is_fit`, at random. They are the same few for a while, or in a cluster
+    /// that starts whole each worker would connect to every other.
+    pub fn another_worker_that(&self, is_fit: impl Fn(&str) -> bool) -> Option<String> {
+        let (map, spell) = (self.map(), now_ms() / SAME_WORKERS_FOR_MS);
+        let key = format!("{}/{spell}", self.name());
+        let others = map.nodes.iter().filter(|(name, node)| {
+            node.serves(Role::Sync) && node.address != self.network().address() && is_fit(name)
+        });
+        let few = others.k_smallest_by_key(FEW_WORKERS, |(name, _)| affinity(name, &key));
+        few.choose(&mut rand::rng()).map(|(_, node)| node.address.clone())
     }
 
     /// At least those on which `user` ever had a membership, as of `frontier`.

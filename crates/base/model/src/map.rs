@@ -215,4 +215,14 @@ impl ClusterMap {
         live.map(|(name, node)| (name.as_str(), node))
             .max_by_key(|(name, node)| (!node.draining, affinity(name, key)))
     }
+
+    /// Whether that is the node `name`. It stops at the first better one, so it seldom looks at many.
+    pub fn is_owner_among(&self, role: Role, key: &str, name: &str) -> bool {
+        let rank = |name: &str, node: &Node| {
+            (node.live && node.roles.contains(&role)).then(|| (!node.draining, affinity(name, key)))
+        };
+        let own = self.nodes.get(name).and_then(|node| rank(name, node));
+        // Backwards, since the usual names put the workers last.
+        own.is_some() && self.nodes.iter().rev().all(|(other, node)| rank(other, node) <= own)
+    }
 }

@@ -23,11 +23,15 @@ impl Duty {
     }
 
     pub fn owner(self, map: &ClusterMap, slot: Slot) -> Option<(&str, &Node)> {
-        map.owner_among(Role::Sync, &format!("{}/{slot}", self.name))
+        map.owner_among(Role::Sync, &self.key(slot))
+    }
+
+    fn key(self, slot: Slot) -> String {
+        format!("{}/{slot}", self.name)
     }
 
     pub fn falls_to(self, node: &str, map: &ClusterMap, slot: Slot) -> bool {
-        self.owner(map, slot).is_some_and(|(owner, _)| owner == node)
+        map.is_owner_among(Role::Sync, &self.key(slot), node)
     }
 
     pub fn slots_of(self, node: &str, map: &ClusterMap) -> Vec<Slot> {

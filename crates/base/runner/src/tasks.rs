@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, mem::take, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use halyard_cluster::{Cluster, Feed};
-use halyard_model::{ClusterMap, Error, Frontier, PartitionId, Result};
+use halyard_model::{ClusterMap, Error, Frontier, PartitionId, Result, affinity};
 use halyard_protocol::tasks::{Slot, TaskId};
 use tokio::{
     sync::{Notify, watch},
@@ -19,6 +19,8 @@ use crate::{persist, running::Running};
 
 const ANNOUNCED_WITHIN: Duration = Duration::from_secs(5);
 const LIST_AT_MOST_EVERY: Duration = Duration::from_secs(1);
+/// Between two partitions' lists, so that asking hundreds is no stall for a small machine.
+const STAGGER: Duration = Duration::from_millis(4);
 
 /// One kind of stored task.
 pub trait Tasks: Send + Sync + 'static {
@@ -108,15 +110,15 @@ impl<T: Tasks> Runner<T> {
             let unlisted =
                 Vec::from_iter(map.partition_ids().map(|it| (it, watch::Sender::default())));
             let follow = async {
-                let mut version = version_of(&map);
+                let mut last = map.clone();
                 while basis(&map) == first {
                     let slots = T::Id::slots_of(self.cluster.name(), &map);
                     let mut known = own.send_replace(slots.clone());
                     self.running.retain(|id| slots.binary_search(&id.slot(&map)).is_ok());
                     // In a version that we did not see, another node may have been told of our tasks.
-                    let last = std::mem::replace(&mut version, version_of(&map));
-                    if version.wrapping_sub(last) > 1 {
-                        known.clear();
+                    let last = std::mem::replace(&mut last, map.clone());
+                    if version_of(&map).wrapping_sub(version_of(&last)) > 1 {
+                        known = self.kept_throughout(known, &last, map.version).unwrap_or_default();
                     }
                     let new =
                         Vec::from_iter(slots.iter().filter(|it| known.binary_search(it).is_err()));
@@ -138,6 +140,24 @@ impl<T: Tasks> Runner<T> {
         }
     }
 
+    /// Those of `slots` that were this node's in each version of the map between `last` and `version`.
+    /// `None` unless the feed has the changes.
+    fn kept_throughout(
+        &self,
+        mut slots: Vec<Slot>,
+        last: &ClusterMap,
+        version: u64,
+    ) -> Option<Vec<Slot>> {
+        let (changes, mut map) =
+            (self.feed.tail().borrow().map_changes_after(last.version)?, last.clone());
+        for change in changes.iter().take_while(|change| change.version < version) {
+            change.follows(&map).then(|| change.apply_to(&mut map))?;
+            let own = T::Id::slots_of(self.cluster.name(), &map);
+            slots.retain(|slot| own.binary_search(slot).is_ok());
+        }
+        (map.version + 1 == version).then_some(slots)
+    }
+
     /// Starts the tasks of the slots that this node gains. Never returns. A partition that is down keeps
     /// back only its own.
     async fn keep_listing(
@@ -147,8 +167,13 @@ impl<T: Tasks> Runner<T> {
         own: &watch::Sender<Vec<Slot>>,
     ) {
         let mut gains = unlisted.subscribe();
+        let partitions = u64::from(self.cluster.map().partition_count().max(1));
+        let turn =
+            (u64::from(partition.0) + affinity(self.cluster.name(), "") % partitions) % partitions;
+        let stagger = STAGGER * turn as u32;
         loop {
             let is_due = timeout(T::LIST_EVERY, gains.wait_for(|it| !it.is_empty())).await.is_err();
+            sleep(stagger).await;
             let mut slots = Vec::new();
             unlisted.send_modify(|it| slots.extend(take(it)));
             if is_due {

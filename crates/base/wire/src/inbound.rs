@@ -1,6 +1,6 @@
 //! Serves one connection that another node opened.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc};
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -16,11 +16,9 @@ use crate::{
     frame::{Header, Inbox, Outbox},
     handlers::Handlers,
     line::{Dialogues, Lines},
-    outbound::{IDLE_LIMIT, MAX_CALLS, TICK},
+    outbound::{HANDSHAKE_LIMIT, IDLE_LIMIT, MAX_CALLS, TICK},
     reply, tls,
 };
-
-const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 
 pub async fn serve(
     socket: TcpStream,

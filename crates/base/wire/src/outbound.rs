@@ -38,6 +38,8 @@ const PING_AFTER: Duration = Duration::from_millis(100);
 const RAREST_PING: Duration = Duration::from_millis(1600);
 /// After this much silence the connection is dropped. TCP's own retries back off for minutes.
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+/// A node that has just started may have hundreds to do. Beginning again would only add to them.
+pub const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 pub const IDLE_LIMIT: Duration = Duration::from_secs(300);
 pub const MAX_CALLS: usize = 32_768;
 
@@ -58,6 +60,7 @@ struct State {
     ping_backoff: Duration,
     /// Zero unless a ping is unanswered. It counts as if that had left after the usual wait.
     silence: Duration,
+    is_shaking_hands: bool,
     is_established: bool,
     closed: Option<WireError>,
 }
@@ -173,7 +176,8 @@ impl Connection {
         schedule: &Schedule,
     ) -> Result<(), WireError> {
         let exchange = async {
-            let (stream, lapse) = tls::connect(address, terms).await?;
+            let reached = || self.state.lock().is_shaking_hands = true;
+            let (stream, lapse) = tls::connect(address, terms, reached).await?;
             let (reading, writing) = tokio::io::split(stream);
             self.state.lock().hear();
             tokio::select! {
@@ -278,7 +282,8 @@ impl Connection {
         }
         state.silence += TICK;
         let silence = state.silence.saturating_sub(slack);
-        if silence >= SILENCE_LIMIT {
+        let is_shaking_hands = state.is_shaking_hands && !state.is_established;
+        if silence >= if is_shaking_hands { HANDSHAKE_LIMIT } else { SILENCE_LIMIT } {
             return Err(WireError::Silent);
         }
         for (_, waiter) in state.waiting.extract_if(|_, waiter| waiter.patience <= silence) {

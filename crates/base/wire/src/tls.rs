@@ -86,21 +86,25 @@ impl Key {
         Ok(Self { id, connector: Arc::new(client).into(), server: Arc::new(server) })
     }
 
-    async fn connect(&self, address: &str) -> io::Result<client::TlsStream<Socket>> {
-        let socket = prepare(TcpStream::connect(address).await?)?;
+    async fn connect(&self, socket: TcpStream) -> io::Result<client::TlsStream<Socket>> {
+        let socket = prepare(socket)?;
         let name = ServerName::try_from(CERTIFIED_NAME).expect("the name is a valid DNS name");
         self.connector.connect(name, socket).await.map_err(explain)
     }
 }
 
+/// Calls `reached` once the peer's machine has answered, and the handshake begins.
 pub async fn connect(
     address: &str,
     terms: &Terms,
+    reached: impl Fn(),
 ) -> io::Result<(client::TlsStream<Socket>, Lapse)> {
     let mut keys = terms.keys().into_iter();
     let (mut stream, secret) = loop {
         let key = keys.next().expect("a node has a secret");
-        match key.connect(address).await {
+        let socket = TcpStream::connect(address).await?;
+        reached();
+        match key.connect(socket).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && keys.len() > 0 => {}
             connected => break (connected?, key.id),
         }

@@ -74,6 +74,14 @@ impl Memory {
         self.answered.lock().as_ref().filter(|it| is_path(&it.path)).map(|it| it.last)
     }
 
+    pub fn last_to_answer(&self, now: Instant) -> Option<String> {
+        self.answered
+            .lock()
+            .as_ref()
+            .filter(|it| now < it.last + DETOUR)
+            .map(|it| it.path.to.clone())
+    }
+
     pub fn forget(&self) {
         *self.answered.lock() = None;
     }

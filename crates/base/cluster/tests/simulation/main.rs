@@ -86,6 +86,7 @@ const AT_EASE: Reading = Reading {
     busy_lately: 0.3,
     held: 0.0,
     worst: Duration::ZERO,
+    is_passing: false,
 };
 const FULL: Reading = Reading {
     delay: Duration::from_millis(15),

@@ -136,8 +136,13 @@ async fn hold_when_placed(store: &Store, id: PartitionId) -> io::Result<Infallib
             continue;
         }
         was_let_go = false;
+        // A store has this task for every partition, so most changes of the map must not read the disk.
+        let matters = |now: &Arc<ClusterMap>| {
+            now.version != map.version
+                && (holds(store, now, id) || now.partition_count() != map.partition_count())
+        };
         tokio::select! {
-            Ok(()) = maps.changed() => {}
+            true = async { maps.wait_for(matters).await.is_ok() } => {}
             Ok(()) = forks.changed() => {}
             () = tokio::time::sleep(LOOK_FOR_FORK_EVERY), if is_placed => {}
         }
