@@ -30,6 +30,8 @@ pub enum AccountChange {
     Pushers,
     /// An operator has suspended the account, or taken that back.
     Suspended(bool),
+    /// The device's to-device messages up to this number are deleted. From format 7.
+    Acknowledged(OwnedDeviceId, u64),
 }
 
 impl AccountChange {
@@ -41,6 +43,7 @@ impl AccountChange {
             | Self::Suspended(_) => true,
             Self::Data(_)
             | Self::ToDevice(..)
+            | Self::Acknowledged(..)
             | Self::KeyCounts(..)
             | Self::KeysChanged
             | Self::Pushers => false,

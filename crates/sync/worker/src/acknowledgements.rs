@@ -1,30 +1,28 @@
 //! Has the stores delete the to-device messages that devices have shown they hold.
 //!
-//! No answer waits for that. So in a busy cluster acknowledgements gather, and those for one
-//! partition then share a packet and a commit.
+//! No answer waits for that. Each leaves at once, since until it is stored only this worker knows of it,
+//! and any other would give an older token the same messages again.
 //!
 //! One that fails, or finds too many under way, is *owed*: the worker keeps each device's newest, and
 //! repeats it until it is stored. If the worker dies first, the device's token says the same to the next.
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, future::join_all, stream};
+use futures::{StreamExt, stream};
 use halyard_model::Frontier;
 use halyard_protocol::{Disorder, Stamp, accounts::AcknowledgeToDevice};
 use parking_lot::Mutex;
 use ruma::{OwnedDeviceId, OwnedUserId};
 use rustc_hash::FxHashMap;
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    sync::{Notify, Semaphore},
     time::sleep,
 };
 
 use crate::{Backend, shared::Shared};
 
-/// Of those that gather or are on their first way.
+/// Of those on their first way.
 const IN_FLIGHT: usize = 4096;
-/// A worker of a large cluster has under two a second for each partition.
-const GATHERING: Duration = Duration::from_secs(2);
 /// Few, since the stores have just been short of time.
 const REPEATS_IN_FLIGHT: usize = 64;
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
@@ -34,16 +32,14 @@ type Stamped = (AcknowledgeToDevice, Stamp);
 
 pub struct Acknowledgements {
     permits: Arc<Semaphore>,
-    /// Whoever adds the first has them sent.
-    gathered: Mutex<Vec<(Stamped, OwnedSemaphorePermit)>>,
     owed: Mutex<FxHashMap<(OwnedUserId, OwnedDeviceId), (u64, Stamp)>>,
     has_grown: Notify,
 }
 
 impl Default for Acknowledgements {
     fn default() -> Self {
-        let (gathered, owed, has_grown) = Default::default();
-        Self { permits: Arc::new(Semaphore::new(IN_FLIGHT)), gathered, owed, has_grown }
+        let (owed, has_grown) = Default::default();
+        Self { permits: Arc::new(Semaphore::new(IN_FLIGHT)), owed, has_grown }
     }
 }
 
@@ -65,22 +61,11 @@ impl<B: Backend> Shared<B> {
         let Ok(permit) = self.acknowledgements.permits.clone().try_acquire_owned() else {
             return self.acknowledgements.owe(stamped);
         };
-        let mut gathered = self.acknowledgements.gathered.lock();
-        gathered.push((stamped, permit));
-        if gathered.len() == 1 {
-            tokio::spawn(self.clone().store_gathered());
-        }
-    }
-
-    async fn store_gathered(self: Arc<Self>) {
-        if self.backend.has_beats() {
-            sleep(GATHERING).await;
-        }
-        let gathered = std::mem::take(&mut *self.acknowledgements.gathered.lock());
-        let store = async |(stamped, _permit): (Stamped, OwnedSemaphorePermit)| {
-            self.store_or_owe(stamped).await;
-        };
-        join_all(Vec::from_iter(gathered.into_iter().map(store))).await;
+        let shared = self.clone();
+        tokio::spawn(async move {
+            shared.store_or_owe(stamped).await;
+            drop(permit);
+        });
     }
 
     async fn store_or_owe(&self, (held, stamp): Stamped) {

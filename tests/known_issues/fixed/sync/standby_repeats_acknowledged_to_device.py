@@ -1,7 +1,7 @@
 """A to-device message that was acknowledged, and deleted from the store, must not come again (docs/sync.md).
 
 Bob polls only at the worker that owns his shard. He gets a message and acknowledges it. Some seconds later that worker dies, and he
-syncs without a token at the standby, which has kept the message from the feed and has not heard of the acknowledgement.
+syncs at the standby, which has kept the message from the feed: with his earlier token, and without one.
 `--control`: the standby restarts after the acknowledgement, and so holds nothing.
 """
 
@@ -37,7 +37,8 @@ async def main() -> list[str]:
             standby.restart()
             await site.in_order()
         owner.kill()
-        again = (await patiently(bob.at(standby.url), "GET", sync_path(None))).get("to_device", {}).get("events")
+        answers = [await patiently(bob.at(standby.url), "GET", sync_path(since)) for since in (token, None)]
+        again = [event for answer in answers for event in answer.get("to_device", {}).get("events", [])]
         return [f"the standby sends {again} again, 4 s after it was acknowledged"] if again else []
 
 

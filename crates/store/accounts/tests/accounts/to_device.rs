@@ -82,6 +82,18 @@ fn an_acknowledgement_deletes_only_what_that_device_has_seen() {
 }
 
 #[test]
+fn workers_hear_what_an_acknowledgement_has_deleted_once_they_all_know_the_format() {
+    let mut store = with_devices(&["PHONE"]);
+    (0..2).for_each(|number| send(&mut store, None, number));
+    let start = store.position();
+    acknowledge(&mut store, "PHONE", 1);
+    store.finalize();
+    (0..2).for_each(|_| acknowledge(&mut store, "PHONE", 1000));
+    let told = published(&store, start);
+    assert!(matches!(&told[..], [AccountChange::Acknowledged(device, 2)] if device == "PHONE"));
+}
+
+#[test]
 fn a_cursor_from_the_future_does_not_hide_later_messages() {
     let mut store = with_devices(&["PHONE"]);
     send(&mut store, None, 10);

@@ -300,10 +300,6 @@ impl<B: Backend> Poll<'_, B> {
             .receipt()
             .filter(|it| it.device == device.tag && frontier.vouches_for(it.era, it.position));
         let cursor = own.map_or(0, |token| token.to_device);
-        if own.is_none() && self.most_messages().is_some() {
-            let now = frontier.position;
-            device.inbox.ask_afresh(since.position().unwrap_or(now), now);
-        }
         if device.inbox.acknowledge(cursor) {
             let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
             self.shared.acknowledge(AcknowledgeToDevice { user, device, upto: cursor }, frontier);

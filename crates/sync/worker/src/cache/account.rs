@@ -69,10 +69,8 @@ pub struct Inbox {
     acknowledged: u64,
     /// The newest message that only the store has.
     stored: At<u64>,
-    /// Every message after that, though the device may poll elsewhere: it may come here at any time.
+    /// Every message after that which the store still has. The device may poll elsewhere, and come here at any time.
     kept: VecDeque<At<ToDeviceMessage>>,
-    /// When the device last asked here without a cursor.
-    asked_afresh: Position,
 }
 
 /// The messages that follow a device's cursor.
@@ -179,6 +177,11 @@ impl Account {
                     device.inbox.push(At { position, value: message.clone() }, share);
                 }
             }
+            AccountChange::Acknowledged(device, number) => {
+                if let Some(device) = self.device(device) {
+                    device.inbox.note_deletion(*number);
+                }
+            }
             AccountChange::KeyCounts(device, counts) => {
                 if let Some(device) = self.device(device) {
                     device.key_counts = At { position, value: Arc::new(counts.clone()) };
@@ -220,7 +223,11 @@ impl Account {
     pub fn trim(&mut self, position: Position) {
         self.forget_data(position);
         self.data.shrink_to_fit();
-        self.devices.iter_mut().for_each(|device| device.inbox.trim(position));
+        self.forget_messages(position);
+    }
+
+    pub fn forget_messages(&mut self, upto: Position) {
+        self.devices.iter_mut().for_each(|device| device.inbox.trim(upto));
     }
 
     fn forget_data(&mut self, upto: Position) {
@@ -241,12 +248,7 @@ impl DeviceState {
             id: Arc::new(session.device),
             token_hash: session.token_hash,
             key_counts: At { position: counts.position, value: Arc::new(counts.value) },
-            inbox: Inbox {
-                acknowledged: 0,
-                stored,
-                kept: VecDeque::new(),
-                asked_afresh: Position(0),
-            },
+            inbox: Inbox { acknowledged: 0, stored, kept: VecDeque::new() },
             filter: None,
         }
     }
@@ -297,12 +299,11 @@ impl Inbox {
         is_news
     }
 
-    /// For a request without a cursor. The device may have had the messages up to `synced` from another
-    /// worker, and only the store knows whether it acknowledged them there.
-    pub fn ask_afresh(&mut self, synced: Position, now: Position) {
-        let asked = std::mem::replace(&mut self.asked_afresh, now);
-        if self.kept.iter().any(|message| asked < message.position && message.position <= synced) {
-            self.forget_upto(synced);
+    /// The store has deleted the messages up to `number`, whichever worker was told of them.
+    fn note_deletion(&mut self, number: u64) {
+        self.acknowledge(number);
+        if self.stored.value <= number {
+            self.stored.value = 0;
         }
     }
 

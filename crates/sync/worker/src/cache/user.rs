@@ -294,6 +294,10 @@ impl User {
                     .changes
                     .iter()
                     .for_each(|change| account.take_in(&self.id, position, change));
+                // The user only writes here.
+                if !self.follows_rooms() {
+                    account.forget_messages(position);
+                }
             }
         }
         while let Some((rooms, position, arrival)) = state.rooms.next() {

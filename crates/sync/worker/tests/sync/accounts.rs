@@ -38,20 +38,32 @@ async fn to_device_messages_come_once_and_in_order_across_workers_and_lost_respo
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_clusters_acknowledgements_leave_together_and_count_on_their_worker_at_once() {
+async fn no_worker_gives_an_older_token_what_any_other_has_had_acknowledged() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let workers = [worker, world.worker()];
+    ann.sync(&workers[1]).await;
+    for number in 1..=4 {
+        let mut older = ann.clone();
+        let (acknowledging, other) = (&workers[number % 2], &workers[1 - number % 2]);
+        send_to_device(&world, "ann", number as u64);
+        ann.sync(acknowledging).await;
+        assert_eq!(pluck(&older.clone().sync(other).await["to_device"], "/type").len(), 1);
+        ann.sync(acknowledging).await;
+        tokio::task::yield_now().await;
+        assert!(pluck(&older.sync(other).await["to_device"], "/type").is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acknowledgement_counts_on_its_own_worker_before_it_is_stored() {
     let (world, worker, mut ann) = ann_and_bob().await;
     let mut without_token = ann.clone();
     without_token.params.since = None;
-    world.lock().has_beats = true;
-    for number in [1, 2] {
-        send_to_device(&world, "ann", number);
-        ann.sync(&worker).await;
-        ann.sync(&worker).await;
-        assert!(pluck(&without_token.clone().sync(&worker).await["to_device"], "/type").is_empty());
-        assert!(world.lock().history.acknowledged.is_empty());
-        tokio::time::sleep(Duration::from_millis(1100)).await;
-    }
-    assert_eq!(world.lock().history.acknowledged.values().collect::<Vec<_>>(), [&2]);
+    world.lock().refuses_acknowledgements = true;
+    send_to_device(&world, "ann", 1);
+    ann.sync(&worker).await;
+    ann.sync(&worker).await;
+    assert!(pluck(&without_token.sync(&worker).await["to_device"], "/type").is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -347,7 +347,7 @@ impl History {
                 AccountChange::KeysChanged => account.keys_changed = position,
                 AccountChange::Locked(is_locked) => account.is_locked = *is_locked,
                 AccountChange::Suspended(is_suspended) => account.is_suspended = *is_suspended,
-                AccountChange::Pushers => {}
+                AccountChange::Pushers | AccountChange::Acknowledged(..) => {}
             }
         }
         let data = self.data(user, now).map(|data| data.value);

@@ -140,6 +140,27 @@ async fn a_device_that_starts_afresh_at_the_standby_gets_only_what_it_has_not_ac
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_older_token_gets_no_acknowledged_message_however_soon_the_owner_dies() {
+    for lives_on_ms in [1, 1000, 10_000, 60_000] {
+        let world = lived_in();
+        let [owner, standby] = pair(&world, &["ann"]);
+        let mut ann = Client::new(&world, "ann");
+        ann.sync(&owner).await;
+        sleep(ROUND).await;
+        let mut older = ann.clone();
+        to_device(&world, "ann", 1);
+        ann.sync(&owner).await;
+        ann.sync(&owner).await;
+        sleep(Duration::from_millis(lives_on_ms)).await;
+        kill_owner(&world);
+        to_device(&world, "ann", 2);
+        let answer = older.sync(&standby).await;
+        assert_eq!(answer["to_device"]["events"], json!([{"number": 2}]), "{lives_on_ms} ms");
+        assert_eq!(reads(&world), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_that_is_overtaken_on_its_way_undoes_no_logout_and_no_ban() {
     for after_ms in (0..5000).step_by(250) {
         let world = lived_in();

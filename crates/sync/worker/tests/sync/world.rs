@@ -58,7 +58,6 @@ pub struct Inner {
     /// As when the log's disks are full: fences still pass.
     pub refuses_appends: bool,
     pub refuses_acknowledgements: bool,
-    pub has_beats: bool,
     /// Partitions that fail every request, after a while.
     pub down: BTreeSet<PartitionId>,
     /// A partition that refuses reads at once, and how many it has refused.
@@ -180,7 +179,6 @@ impl World {
                 parcels: Vec::new(),
                 refuses_appends: false,
                 refuses_acknowledgements: false,
-                has_beats: false,
                 fences: 0,
                 asks_sent: Arc::default(),
                 reading: 0,
@@ -523,17 +521,17 @@ impl Backend for World {
         Ok(self.lock().bodies[&(partition, commit)].clone())
     }
 
-    fn has_beats(&self) -> bool {
-        self.lock().has_beats
-    }
-
     async fn acknowledge(&self, held: AcknowledgeToDevice, _: Stamp) -> Result<()> {
         if self.lock().refuses_acknowledgements {
             return Err(Error::unavailable("the disk is full"));
         }
-        let acknowledged = &mut self.lock().history.acknowledged;
-        let upto = acknowledged.entry(held.device).or_default();
-        *upto = held.upto.max(*upto);
+        let AcknowledgeToDevice { user, device, upto } = held;
+        let mut inner = self.lock();
+        let acknowledged = inner.history.acknowledged.entry(device.clone()).or_default();
+        if upto > std::mem::replace(acknowledged, upto.max(*acknowledged)) {
+            drop(inner);
+            self.change_account(user.localpart(), AccountChange::Acknowledged(device, upto));
+        }
         Ok(())
     }
 
