@@ -92,6 +92,12 @@ pub trait Backend: Send + Sync + 'static {
         wanted: BorrowRoster,
     ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
 
+    /// Asks a worker that has warm shards, drawn at random. `None` at once if there is no such worker.
+    fn borrow_roster_of_warm_worker(
+        &self,
+        wanted: BorrowRoster,
+    ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
+
     fn roster_from_log(
         &self,
         wanted: ReadRoster,
@@ -197,6 +203,16 @@ impl Backend for Live {
         let holders = map.partitions.get(usize::from(wanted.0.partition.0))?.holders();
         let store = holders.filter_map(|name| map.nodes.get(name)).choose(&mut rand::rng())?;
         network.call(&store.address, ReadRosterOfCopy(wanted.0)).await.ok()?
+    }
+
+    async fn borrow_roster_of_warm_worker(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
+        let map = self.cluster.map();
+        let holdings = map.deal()?.holdings.iter();
+        let warm =
+            holdings.filter(|(name, it)| *name != self.cluster.name() && !it.warm().is_empty());
+        let live = warm.filter_map(|(name, _)| map.nodes.get(name).filter(|node| node.live));
+        let lender = live.choose(&mut rand::rng())?;
+        self.cluster.network().call(&lender.address, wanted).await.ok()?
     }
 
     async fn roster_from_log(&self, wanted: ReadRoster) -> Option<Arc<Roster>> {

@@ -17,6 +17,10 @@ use super::company::Company;
 const MOST_COMMITS: usize = 320;
 /// Reads of the store end where these commits begin, and are shared only while that stays put.
 const DROPPED_AT_ONCE: usize = 64;
+/// An eighth of what all rooms may keep, so that one room of large events does not push out the others.
+const MOST_WEIGHT: usize = 16 << 20;
+/// A commit counts for no more towards that. A mass change must stay until all its readers have it.
+const HEAVIEST_COUNTED: usize = 1 << 20;
 
 #[derive(Clone)]
 pub struct Recent {
@@ -137,6 +141,14 @@ impl Recent {
         if self.commits.len() > MOST_COMMITS {
             self.drop_upto(self.commits[DROPPED_AT_ONCE - 1].position);
         }
+        while self.is_too_heavy() {
+            self.drop_upto(self.commits[self.commits.len() / 5].position);
+        }
+    }
+
+    fn is_too_heavy(&self) -> bool {
+        let counted = self.commits.iter().map(|kept| kept.commit.weight.min(HEAVIEST_COUNTED));
+        self.weight > MOST_WEIGHT && counted.sum::<usize>() > MOST_WEIGHT
     }
 
     fn drop_commits_holding(&mut self, events: &[Arc<Event>]) {

@@ -1,5 +1,5 @@
-//! Fetches each partition's roster once, from the partition or else from another worker, from
-//! what this worker knew before it last began anew, or from the log.
+//! Fetches each partition's roster once: from a warm worker, or else from the partition, from any other
+//! worker, from what this worker knew before it last began anew, or from the log.
 //!
 //! No user can be loaded without every roster, so a dead partition would otherwise stop them all.
 
@@ -27,6 +27,8 @@ use crate::{
 const FETCHES_AT_ONCE: usize = 16;
 const NARROW_AFTER: Duration = Duration::from_secs(5);
 const RENEW_EVERY: Duration = Duration::from_secs(2);
+/// One may have just died.
+const WARM_LENDERS_TRIED: usize = 3;
 const LENDER_WAIT: Duration = Duration::from_secs(1);
 /// In a new epoch the same commits could be others, so the partition's own word comes first.
 /// The log is spared for as long.
@@ -95,6 +97,13 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
     let is_wanted = |rosters: &Rosters| Arc::ptr_eq(&rosters.since, since);
     let query = || ReadRoster { partition, epoch: since.epoch };
     let read = async {
+        // The partition would scan all its users, which holds up its writes for a second.
+        for _ in 0..WARM_LENDERS_TRIED {
+            let asked = shared.backend.borrow_roster_of_warm_worker(BorrowRoster(query()));
+            if let Some(roster) = borrowed(shared, asked).await {
+                return Some(roster);
+            }
+        }
         while is_wanted(&shared.directory.read().rosters) {
             // A later roster only has more, and a partition answers for no time before its migrations.
             let at = shared.newest(since.epoch).unwrap_or_else(|_| since.clone());
@@ -114,10 +123,7 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
                 true => Either::Left(shared.backend.roster_from_log(query())),
                 false => Either::Right(shared.backend.borrow_roster(BorrowRoster(query()))),
             };
-            // The lender may have been past a split, of which this worker must hear first.
-            if let Ok(Some(roster)) = timeout(LENDER_WAIT, asked).await
-                && shared.pass_fence().await.is_ok()
-            {
+            if let Some(roster) = borrowed(shared, asked).await {
                 return Some(roster);
             }
             if began.elapsed() >= INHERIT_AFTER
@@ -135,6 +141,15 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
         rosters.missing.retain(|id| *id != partition);
         rosters.inherited.remove(&partition);
     }
+}
+
+async fn borrowed<B: Backend>(
+    shared: &Shared<B>,
+    asked: impl Future<Output = Option<Arc<Roster>>>,
+) -> Option<Arc<Roster>> {
+    let roster = timeout(LENDER_WAIT, asked).await.ok()??;
+    // The lender may have been past a split, of which this worker must hear first.
+    shared.pass_fence().await.is_ok().then_some(roster)
 }
 
 /// Spares loads the halves that do not hold their users. Ends once no roster is left to narrow.

@@ -118,6 +118,28 @@ async fn a_takeover_reads_no_store_and_answers_as_the_owner_would() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_room_of_large_events_leaves_the_other_rooms_in_a_standbys_memory() {
+    let world = lived_in();
+    let [owner, standby] = pair(&world, &["ann", "cara"]);
+    world.send("large", [member("bob", "join"), member("cara", "join")]);
+    let mut ann = Client::new(&world, "ann");
+    ann.sync(&owner).await;
+    Client::new(&world, "cara").sync(&owner).await;
+    sleep(ROUND).await;
+    world.send("3", [message("bob", "small")]);
+    let content = json!({"a": "x".repeat(60_000)});
+    for nth in 0..400 {
+        let key = nth.to_string();
+        let events = ["a", "b"].map(|kind| event("bob", kind, Some(&key), content.clone()));
+        world.send("large", events);
+    }
+    sleep(2 * ROUND).await;
+    kill_owner(&world);
+    assert_eq!(bodies(&ann.sync(&standby).await, "3"), ["small"]);
+    assert_eq!(reads(&world), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_device_that_starts_afresh_at_the_standby_gets_only_what_it_has_not_acknowledged() {
     for is_acknowledged in [true, false] {
         let world = lived_in();
@@ -216,7 +238,7 @@ async fn a_restarted_owner_and_a_standby_that_missed_records_fill_from_memory() 
     sleep(ROUND).await;
     assert_eq!(world.lock().warm["owner"], shards);
     ann.sync(&successor).await;
-    assert_eq!(reads(&world), [""; 0]);
+    assert_eq!(world.lock().reads, [""; 0], "not even a roster");
 
     kill_owner(&world);
     let frontier = world.lock().frontier.clone();

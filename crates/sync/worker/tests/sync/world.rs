@@ -386,6 +386,16 @@ impl Backend for World {
         lender.lend_roster(wanted).await
     }
 
+    async fn borrow_roster_of_warm_worker(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
+        let lender = {
+            let inner = self.lock();
+            let mut warm =
+                inner.warm.iter().filter(|(name, it)| **name != self.1 && !it.is_empty());
+            warm.find_map(|(name, _)| inner.reachable.get(name))?.clone()
+        };
+        lender.lend_roster(wanted).await
+    }
+
     async fn roster_from_log(&self, _: ReadRoster) -> Option<Arc<Roster>> {
         None
     }
