@@ -4,6 +4,9 @@
 //! tasks. The balancer would then cut a busy worker's polls, and send that crowd to the next.
 //!
 //! The door only peeks, so whatever it does not answer reaches the listener whole.
+//!
+//! A takeover brings thousands of connections a second. Waking for each, and taking the processor from
+//! the worker, cost as much as serving it. So the door lets a crowd gather, and passes it on in groups.
 
 use std::{
     io,
@@ -18,10 +21,11 @@ use httparse::{EMPTY_HEADER, Request, Status};
 use nix::sys::socket::{MsgFlags, recv};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::{TcpListener, TcpStream},
+    io::{AsyncReadExt, AsyncWriteExt, unix::AsyncFd},
+    net::TcpStream,
     runtime::{Builder, Handle},
     sync::{Semaphore, mpsc},
+    task::yield_now,
     time::{Instant, sleep, timeout},
 };
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
@@ -37,6 +41,9 @@ const NEXT_CHECK_WAIT: Duration = Duration::from_secs(30);
 /// A worker whose ready tasks wait longer hangs, and its checks wait with them.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+/// While connections come closer together than this, the door waits as long between two groups.
+const GATHERING: Duration = Duration::from_millis(4);
+const LARGEST_GROUP: usize = 256;
 const FULL_BACKOFF: Duration = Duration::from_millis(1);
 
 pub struct Door<Health, Room> {
@@ -71,22 +78,46 @@ where
         let open = Arc::new(Open { is_healthy, pulse, places: Semaphore::new(spare_files / 2) });
         let listener = {
             let _within = runtime.enter();
-            TcpListener::from_std(listener)?
+            // SAFETY: it owns the listener, and never gives it out to be changed.
+            #[expect(
+                unsafe_code,
+                reason = "the runtime's own listener would watch each connection"
+            )]
+            unsafe { AsyncFd::register(listener) }?
         };
         let ((inside, entrants), held) = (mpsc::unbounded_channel(), TaskTracker::new());
         let closing = inside.clone();
         let accepting = async move {
+            let mut last_group = None::<Instant>;
             loop {
-                while held.len() >= room() + spare_files {
-                    sleep(FULL_BACKOFF).await;
-                }
-                let (stream, peer) = accept(&listener).await;
-                let (open, inside, token) = (open.clone(), inside.clone(), held.token());
-                tokio::spawn(async move {
-                    if let Ok(Some(stream)) = open.answer_checks(stream).await {
-                        _ = inside.send((stream, peer, token));
+                let most = loop {
+                    match (room() + spare_files).saturating_sub(held.len()) {
+                        0 => sleep(FULL_BACKOFF).await,
+                        free => break free.min(LARGEST_GROUP),
                     }
-                });
+                };
+                let group = accept(&listener, most).await;
+                let is_crowd =
+                    group.len() < most && last_group.is_some_and(|last| last.elapsed() < GATHERING);
+                let (clients, others): (Vec<_>, Vec<_>) =
+                    group.into_iter().partition(|(stream, _)| is_known_to_be_no_check(stream));
+                for (stream, peer) in clients {
+                    _ = inside.send((stream, peer, held.token()));
+                }
+                for (stream, peer) in others {
+                    let (open, inside, token) = (open.clone(), inside.clone(), held.token());
+                    tokio::spawn(async move {
+                        if let Ok(Some(stream)) = open.answer_checks(stream).await {
+                            _ = inside.send((stream, peer, token));
+                        }
+                    });
+                }
+                if is_crowd {
+                    sleep(GATHERING).await
+                } else {
+                    yield_now().await
+                }
+                last_group = Some(Instant::now());
             }
         };
         let serving = async move {
@@ -100,19 +131,43 @@ where
     }
 }
 
-async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => tracing::warn!(%error, "cannot accept a client's connection"),
+/// Waits for one connection, and takes those that are there with it.
+async fn accept(
+    listener: &AsyncFd<net::TcpListener>,
+    most: usize,
+) -> Vec<(net::TcpStream, SocketAddr)> {
+    let accept_one = |listener: &AsyncFd<net::TcpListener>| {
+        let (stream, peer) = listener.get_ref().accept()?;
+        stream.set_nonblocking(true).map(|()| (stream, peer))
+    };
+    let mut group = Vec::new();
+    while group.is_empty() {
+        let mut readiness = listener.readable().await.expect("the door's runtime outlasts it");
+        while group.len() < most
+            && let Ok(accepted) = readiness.try_io(accept_one)
+        {
+            match accepted {
+                Ok(accepted) => group.push(accepted),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client's connection");
+                    sleep(ACCEPT_BACKOFF).await;
+                    break;
+                }
+            }
         }
-        sleep(ACCEPT_BACKOFF).await;
     }
+    group
+}
+
+fn is_known_to_be_no_check(stream: &net::TcpStream) -> bool {
+    let mut start = [0; HEALTH_CHECK.len()];
+    stream.peek(&mut start).is_ok_and(|count| !HEALTH_CHECK.starts_with(&start[..count]))
 }
 
 impl<Health: Fn() -> bool> Open<Health> {
     /// Gives the connection back at its first other request, unless it has ended.
-    async fn answer_checks(&self, mut stream: TcpStream) -> io::Result<Option<net::TcpStream>> {
+    async fn answer_checks(&self, stream: net::TcpStream) -> io::Result<Option<net::TcpStream>> {
+        let mut stream = TcpStream::from_std(stream)?;
         let (mut bytes, mut wait) = ([0; LARGEST_CHECK_BYTES], FIRST_BYTES_WAIT);
         loop {
             let mut count = recv(stream.as_raw_fd(), &mut bytes, MsgFlags::MSG_PEEK).unwrap_or(0);

@@ -59,6 +59,8 @@ pub struct Listener(TcpListener, Arc<Pickup>);
 pub fn listen(address: SocketAddr) -> io::Result<Listener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    // Its connections inherit this.
+    socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
     socket.bind(address)?;
@@ -130,7 +132,7 @@ pub async fn serve(
             sleep(SETTLING).await;
         }
         server.is_crowded.store(2 * connections.len() >= files - reserved, Relaxed);
-        match Socket::new(stream) {
+        match Socket::new(stream, server.next_pickup().map(|_| &server.pickup)) {
             Ok(socket) if has_room_for(peer.ip()) => {
                 unsettled = MOST_UNSETTLED.min(unsettled + 1);
                 let peer = PeerAddress(peer.ip());

@@ -48,10 +48,12 @@ enum Watcher {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> io::Result<Self> {
-        // It fails only on a connection that has already ended.
-        let _ = stream.set_nodelay(true);
-        let watcher = Watcher::Runtime(watch(&stream)?);
+    /// With a `pickup`, its first request waits for that.
+    pub fn new(stream: TcpStream, pickup: Option<&Arc<Pickup>>) -> io::Result<Self> {
+        let watcher = match pickup {
+            Some(pickup) => Watcher::Pickup(pickup.add(stream.as_raw_fd())?),
+            None => Watcher::Runtime(watch(&stream)?),
+        };
         Ok(Self { watcher, stream, unread: BytesMut::new(), stalled: None })
     }
 
@@ -290,7 +292,7 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let mut socket =
-            Socket::new(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
+            Socket::new(listener.accept().await.unwrap().0.into_std().unwrap(), None).unwrap();
         let pickup = Pickup::new().unwrap();
         socket.leave_to(Some(&pickup)).unwrap();
         (client, socket, pickup)
@@ -422,7 +424,7 @@ mod tests {
             client.set_recv_buffer_size(4096).unwrap();
             let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
             let socket =
-                Socket::new(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
+                Socket::new(listener.accept().await.unwrap().0.into_std().unwrap(), None).unwrap();
             SockRef::from(&socket.stream).set_send_buffer_size(4096).unwrap();
             let answers_left = if round % 3 == 2 { round } else { lengths.len() };
             rows.add(Echo { socket, pickup: pickup.clone(), answers_left });

@@ -304,6 +304,12 @@ impl<B: Backend> Poll<'_, B> {
             let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
             self.shared.acknowledge(AcknowledgeToDevice { user, device, upto: cursor }, frontier);
         }
+        // So a device that has come from another worker needs no attempt.
+        if !device.has_filter()
+            && let Some(common) = NamedFilter::common(self.shared, self.params.filter())
+        {
+            device.remember(&common);
+        }
         let account = &*account;
         let device = account.device_with(&self.access.hash).expect("it has been admitted");
         let mut key_counts = Cow::Borrowed(&device.key_counts);

@@ -261,6 +261,10 @@ impl DeviceState {
         self.filter = (filter.weight <= HEAVIEST_FILTER_KEPT).then(|| filter.clone());
     }
 
+    pub fn has_filter(&self) -> bool {
+        self.filter.is_some()
+    }
+
     pub fn filter_if_named(&self, name: Option<&str>) -> Option<&Arc<NamedFilter>> {
         self.filter.as_ref().filter(|known| known.name.as_deref() == name)
     }

@@ -16,15 +16,18 @@ use crate::{
 const NAME_WEIGHT: usize = 48;
 
 impl NamedFilter {
+    /// Most ids hold their filter, which is then one for all users.
+    pub fn common<B>(shared: &Shared<B>, name: Option<&str>) -> Option<Arc<Self>> {
+        shared.memo.get(&Key::Filter { owner: None, name: name.map(Box::from) })
+    }
+
     pub async fn get<B: Backend>(
         shared: &Shared<B>,
         frontier: &Frontier,
         user: &User,
         name: Option<&str>,
     ) -> Result<Arc<Self>> {
-        let key = |owner| Key::Filter { owner, name: name.map(Box::from) };
-        // Most ids hold their filter, which is then one for all users.
-        if let Some(common) = shared.memo.get(&key(None)) {
+        if let Some(common) = Self::common(shared, name) {
             return Ok(common);
         }
         let unpacked = name.and_then(unpack_filter);
@@ -48,6 +51,7 @@ impl NamedFilter {
                     .as_str(),
             )
         };
-        shared.memo.get_or_read(Some(key(id.map(|_| user.name.clone()))), read).await
+        let key = Key::Filter { owner: id.map(|_| user.name.clone()), name: name.map(Box::from) };
+        shared.memo.get_or_read(Some(key), read).await
     }
 }
