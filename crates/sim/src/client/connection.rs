@@ -18,6 +18,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use flate2::bufread::GzDecoder;
 use http::uri::Authority;
 use httparse::Status;
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWriteExt, ReadBuf},
     net::TcpStream,
@@ -80,7 +81,7 @@ pub struct Stalled {
 
 impl Connection {
     pub async fn open(address: &Authority, authorization: &str, gzip: bool) -> Result<Self> {
-        let stream = crate::tcp::connect(address).await?;
+        let stream = crate::tcp::begin_connecting(address).await?;
         let encoding = if gzip { "accept-encoding: gzip\r\n" } else { "" };
         let headers = format!("host: {address}\r\nauthorization: {authorization}\r\n{encoding}");
         Ok(Self { stream, after_path: format!(" HTTP/1.1\r\n{headers}").into() })
@@ -131,7 +132,12 @@ impl Connection {
     }
 
     async fn ask(mut self, request: String) -> Result<Stalled> {
-        self.stream.write_all(request.as_bytes()).await?;
+        // The runtime would first wait to hear that a new connection is writable.
+        let sent = match SockRef::from(&self.stream).send(request.as_bytes()) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            sent => sent?,
+        };
+        self.stream.write_all(&request.as_bytes()[sent..]).await?;
         drop(request);
         let mut unread = BytesMut::new();
         loop {
