@@ -27,3 +27,17 @@ It refused work that it had room for. Twelve workers share six cores here, so a 
 
 The plan was wrong about the workers. It reckoned 45 µs for a response, and one costs 85 to 90 with standbys, against 91 to 114 before. The first 15 s, at half the load, cost over three quarters as much as the peak,
 though they include the start. So much of the cost seems to go with beats, packets and reading ahead, and not with responses.
+
+## A later build
+
+`345801ae` and `6cc26a64` then took turns on the same machine, with one run each. In the later build answers wait and merge in an overload, a slow worker sheds its shards, and code is in huge pages.
+Its simulator also hears of a worker's fall at once, which may be all of the gain in the pause. The host was noisy during the peak.
+
+| | `345801ae` | `6cc26a64` |
+|---|---|---|
+| The peak: busy cores; p99, ms | 3.58; 39 | 3.45; 40 |
+| Three times the peak: deliveries a second; p99 | 71,760; 26 s | 82,725; 255 ms |
+| A zone is paused: the slowest delivery, s; the p99 as it returns, ms | 3.0; 98 | 2.6; 59 |
+| Uneven machines with slow spells for 120 s, seed 1: p99 | **41 s, and Prompt broke once** | **36 s, and Prompt broke 34 times** |
+
+So the overload was mended, and a pause still missed 2 s. Uneven machines were far worse than on 0.5.0, whose p99 there had been about 1 s.
