@@ -77,7 +77,7 @@ def parse() -> argparse.Namespace:
         type=node_trials.trials,
         default=[],
         metavar=",".join(node_trials.TRIALS),
-        help="then kill a tenth of the workers, or restart every node in turn",
+        help="then kill a tenth of the workers, or restart every node in turn or all at once",
     )
     planning.add_argument("--away-s", type=int, default=30, help="for such a zone or tenth")
     planning.add_argument("--restart-s", type=int, default=20, help="for each node in turn")

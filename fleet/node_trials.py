@@ -1,4 +1,4 @@
-"""Trials in which a tenth of the workers die, or every node is restarted in turn."""
+"""Trials in which a tenth of the workers die, or every node restarts, in turn or all at once."""
 
 import math
 from argparse import ArgumentTypeError
@@ -6,11 +6,12 @@ from itertools import groupby
 from typing import Any
 
 from layout import SIMULATOR, FleetError, Layout
+from node import ALL_DOWN_S
 from zones import STRIKES_AFTER_S, add_absence, add_phase
 
 Table = dict[str, Any]
 
-TRIALS = ("tenth", "roll")
+TRIALS = ("tenth", "roll", "all")
 
 
 def trials(text: str) -> list[str]:
@@ -32,11 +33,24 @@ def add_trials(
     for nth, how in enumerate(hows, 1):
         if how == "roll":
             faults += add_rolling_restart(workload, layout, f"{nth}: rolling restart of", restart_s)
+        elif how == "all":
+            faults += add_crash_of_all(workload, layout, f"{nth}: everything restarts", away_s)
         else:
             names = [it.name for it in workers[: math.ceil(len(workers) / 10)]]
             times = add_absence(workload, f"{nth}: a tenth of the workers", "is killed", away_s)
             faults += [{"nodes": names, "how": "kill", **time} for time in times]
     return faults
+
+
+def add_crash_of_all(workload: Table, layout: Layout, name: str, away_s: int) -> list[Table]:
+    """A second phase shows whether the cluster is calm after `away_s`."""
+    names = [it.name for it in layout.machines if it.role != SIMULATOR]
+    strikes_s = workload["duration_s"] + STRIKES_AFTER_S
+    add_phase(workload, name, workload["duration_s"])
+    add_phase(workload, f"{name}, afterwards", strikes_s + away_s)
+    workload["duration_s"] = strikes_s + 2 * away_s
+    times = [{"at_s": strikes_s, "begins": True}, {"at_s": strikes_s + ALL_DOWN_S, "begins": False}]
+    return [{"nodes": names, "how": "kill", **time} for time in times]
 
 
 def add_rolling_restart(workload: Table, layout: Layout, name: str, restart_s: int) -> list[Table]:

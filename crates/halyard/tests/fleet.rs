@@ -165,12 +165,13 @@ fn a_tenth_of_the_workers_is_killed_and_every_node_is_restarted_in_turn() {
     fs::write(folder.path().join("workload.toml"), format!("prompt_s = 25\n{plain}")).unwrap();
     let line =
         "local workload.toml log+store:3 sync:2 sim:1 --steps=0.3x1 --away-s=5 --restart-s=6";
-    let line = format!("{line} --node-trials=tenth,roll --first-address={}.1", own_net());
+    let line = format!("{line} --node-trials=tenth,roll,all --first-address={}.1", own_net());
     let (printed, report) = fleet(folder.path(), &Vec::from_iter(line.split(' ')));
     let is_reported = |phase: usize, what: &str| !report["headlines"][phase][what].is_null();
     assert!((1..=2).any(|phase| is_reported(phase, "slowest_to_poll_again_ms")), "{printed}");
     assert_eq!(report["usage"][5]["name"], "2: rolling restart of sync");
     assert!(is_reported(4, "slowest_message_accepted_ms") && is_reported(5, "slowest_delivery_ms"));
+    assert!((6..=7).any(|phase| is_reported(phase, "slowest_to_poll_again_ms")), "{printed}");
     assert_eq!(report["compared_percent"], 100.0);
 }
 
