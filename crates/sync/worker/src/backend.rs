@@ -135,6 +135,9 @@ pub trait Backend: Send + Sync + 'static {
         commit: CommitNo,
     ) -> impl Future<Output = Result<Commit>> + Send;
 
+    /// Whether the cluster is busy enough to keep to [beats](halyard_cluster::Cluster::has_beats).
+    fn has_beats(&self) -> bool;
+
     fn acknowledge(
         &self,
         held: AcknowledgeToDevice,
@@ -258,6 +261,10 @@ impl Backend for Live {
 
     async fn large_body(&self, partition: PartitionId, commit: CommitNo) -> Result<Commit> {
         self.cluster.large_body(partition, commit).await
+    }
+
+    fn has_beats(&self) -> bool {
+        self.cluster.has_beats()
     }
 
     async fn acknowledge(&self, held: AcknowledgeToDevice, stamp: Stamp) -> Result<()> {

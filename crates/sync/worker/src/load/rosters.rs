@@ -109,7 +109,9 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
             let at = shared.newest(since.epoch).unwrap_or_else(|_| since.clone());
             match read_own(shared, &at, partition).await {
                 Ok(roster) => return Some(roster),
-                Err(error) => tracing::warn!(%error, %partition, "cannot fetch a roster yet"),
+                Err(error) => {
+                    tracing::warn!(%error, %partition, "cannot fetch a partition's list of members yet")
+                }
             }
             pause_after_failure().await;
         }

@@ -58,6 +58,7 @@ pub struct Inner {
     /// As when the log's disks are full: fences still pass.
     pub refuses_appends: bool,
     pub refuses_acknowledgements: bool,
+    pub has_beats: bool,
     /// Partitions that fail every request, after a while.
     pub down: BTreeSet<PartitionId>,
     /// A partition that refuses reads at once, and how many it has refused.
@@ -179,6 +180,7 @@ impl World {
                 parcels: Vec::new(),
                 refuses_appends: false,
                 refuses_acknowledgements: false,
+                has_beats: false,
                 fences: 0,
                 asks_sent: Arc::default(),
                 reading: 0,
@@ -529,6 +531,10 @@ impl Backend for World {
         let delay = self.lock().large_body_delay;
         sleep(delay).await;
         Ok(self.lock().bodies[&(partition, commit)].clone())
+    }
+
+    fn has_beats(&self) -> bool {
+        self.lock().has_beats
     }
 
     async fn acknowledge(&self, held: AcknowledgeToDevice, _: Stamp) -> Result<()> {
