@@ -534,3 +534,21 @@ async fn the_same_seed_gives_the_same_refusals() {
     let (first, second) = (play().await, play().await);
     assert!(first == second && first.iter().any(Result::is_err));
 }
+
+/// A worker sends a beat's commands together, and hears of their refusals together.
+#[tokio::test(start_paused = true)]
+async fn a_full_partition_keeps_its_goodput_though_commands_come_in_batches() {
+    let (node, worker) = (Node::behind(10 * MS), Throttle::new(1));
+    let write = async |nth| {
+        if worker.check(PartitionId(0), user(nth)).is_err() {
+            return false;
+        }
+        sleep(10 * MS).await;
+        let outcome = node.call(user(nth)).await;
+        outcome.inspect_err(|_| worker.note_refusal(PartitionId(0), user(nth))).is_ok()
+    };
+    let beat = async |nth: u32| join_all((80 * nth..80 * nth + 80).map(write)).await;
+    let (_, during) = tokio::join!(node.each(0..5, 50, beat), node.each(5..10, 50, beat));
+    let served = during.into_iter().flatten().filter(|is_served| *is_served).count() as u32;
+    assert!(served >= 5 * CAPACITY * 9 / 10, "{served}");
+}
