@@ -45,9 +45,11 @@ const WOKEN_AGAIN: u8 = 2;
 /// What a row waits for, which decides its list.
 #[derive(Clone, Copy, Default)]
 pub enum Awaits {
-    /// A request that is likely no poll, or the sending of what a task has made.
+    /// A request that is likely no poll.
     #[default]
     Request,
+    /// It is back from a task, and has only to send a response or to park.
+    Sending,
     News,
     /// It has been answered, and would only bring the device's next poll.
     NextPoll,
@@ -91,7 +93,7 @@ pub struct Rows<T> {
 /// answer did. So while a crowd is woken, those requests are held for the others' answers.
 struct Listed<T> {
     /// By what they have awaited.
-    lists: [VecDeque<Arc<Row<T>>>; 3],
+    lists: [VecDeque<Arc<Row<T>>>; 4],
     held_since: Instant,
     /// Of one loop, while polls are left waiting.
     answered: Throughput,
@@ -108,7 +110,8 @@ impl<T: Visited> Rows<T> {
 
     pub fn add(self: &Arc<Self>, content: T) {
         let (state, awaits, empty) = Default::default();
-        Arc::new(Row { state, awaits, rows: self.clone(), content: empty }).put(content);
+        Arc::new(Row { state, awaits, rows: self.clone(), content: empty })
+            .fill(content, Awaits::Request);
     }
 
     fn list(self: &Arc<Self>, row: Arc<Row<T>>) {
@@ -132,7 +135,8 @@ impl<T: Visited> Rows<T> {
             let began = Instant::now();
             let answers = self.listed.lock().take(&mut rows, began);
             // Tokio would take the rows' sockets and timers for one task's, and soon call none ready.
-            unconstrained(async { serve(&rows, &mut batch) }).await;
+            let batches = rows.chunks(MOST_RESPONSES);
+            unconstrained(async { batches.for_each(|rows| serve(rows, &mut batch)) }).await;
             rows.drain(..).for_each(Row::end_visit);
             let wait = {
                 let mut listed = self.listed.lock();
@@ -160,27 +164,28 @@ impl<T> Listed<T> {
         self.lists.iter().map(VecDeque::len).sum()
     }
 
-    /// As many as one batch has room for. Requests get half of that, and polls that have been held
-    /// for long get half of the rest. Returns how many are polls.
+    /// A batch each of responses, requests and polls, so that none of them waits for another's list.
+    /// Polls that have been held for long get half of theirs. Returns how many are polls.
     fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>, now: Instant) -> usize {
-        let [requests, woken, held] = &mut self.lists;
-        let mut take = |list: &mut VecDeque<_>, leaving: usize| {
-            let count = list.len().min(MOST_RESPONSES - rows.len() - leaving);
+        let [requests, sending, woken, held] = &mut self.lists;
+        let mut take = |list: &mut VecDeque<_>, most: usize| {
+            let count = list.len().min(most);
             rows.extend(list.drain(..count));
             count
         };
-        let rest = MOST_RESPONSES - take(requests, MOST_RESPONSES / 2);
-        let overdue =
-            if now - self.held_since > LONGEST_HOLD { held.len().min(rest / 2) } else { 0 };
-        let answers = take(woken, overdue) + take(held, 0);
-        take(requests, 0);
-        answers
+        take(sending, MOST_RESPONSES);
+        take(requests, MOST_RESPONSES);
+        let is_overdue = now - self.held_since > LONGEST_HOLD;
+        let overdue = if is_overdue { held.len().min(MOST_RESPONSES / 2) } else { 0 };
+        let answers = take(woken, MOST_RESPONSES - overdue);
+        answers + take(held, MOST_RESPONSES - answers)
     }
 
     /// How long a poll that is listed now will wait, if any are waiting. One that has yet to be read
     /// counts too: on a full worker there is news for most of those, and they are never parked.
     fn answers_wait(&self) -> Option<Duration> {
-        let polls = self.len() - self.lists[Awaits::Request as usize].len();
+        let [.., woken, held] = &self.lists;
+        let polls = woken.len() + held.len();
         (polls > 0).then(|| self.answered.time_for(polls as f64 / self.loops as f64))
     }
 }
@@ -215,8 +220,12 @@ fn serve<T: Visited>(rows: &[Arc<Row<T>>], batch: &mut Batch) {
 impl<T: Visited> Row<T> {
     /// It is visited soon.
     pub fn put(self: Arc<Self>, content: T) {
+        self.fill(content, Awaits::Sending);
+    }
+
+    fn fill(self: Arc<Self>, content: T, awaits: Awaits) {
         *self.content.lock() = Some(content);
-        self.awaits.store(Awaits::Request as u8, SeqCst);
+        self.awaits.store(awaits as u8, SeqCst);
         self.wake();
     }
 
@@ -325,8 +334,61 @@ mod tests {
         }
         next_visits(&visits, 2 * CROWD).await.iter().for_each(|(_, waker)| waker.wake_by_ref());
         let order = next_visits(&visits, 2 * CROWD).await;
-        let answers = order[..MOST_RESPONSES].iter().filter(|(number, _)| *number < CROWD);
-        assert_eq!(answers.count(), MOST_RESPONSES / 2);
+        let answers = order[..2 * MOST_RESPONSES].iter().filter(|(number, _)| *number < CROWD);
+        assert_eq!(answers.count(), MOST_RESPONSES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_a_task_has_made_is_sent_before_a_flood_of_requests_is_read() {
+        const FLOOD: usize = 10 * MOST_RESPONSES;
+        let (rows, visits) = (Rows::new(Resources::default()), Visits::default());
+        let probe = |number| Probe { number, visits: visits.clone(), ..Probe::default() };
+        (1..=FLOOD).for_each(|number| rows.add(probe(number)));
+        let (state, awaits, content) = Default::default();
+        Arc::new(Row { state, awaits, rows: rows.clone(), content }).put(probe(0));
+        assert_eq!(next_visits(&visits, FLOOD + 1).await[0].0, 0);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn the_loop_does_not_outrun_the_tasks_that_its_visits_start() {
+        /// Counts the tasks that were started, those that have run, and the most that were waiting.
+        struct Starter(Arc<Mutex<[usize; 3]>>);
+
+        impl Visited for Starter {
+            type Exit = ();
+
+            fn prefetch(&self) {}
+
+            fn visit(&mut self, _: &mut Context<'_>, _: &mut Batch) -> Poll<()> {
+                Poll::Ready(())
+            }
+
+            fn sent(&mut self, _: &mut Context<'_>, _: Option<&[u8]>) -> Poll<()> {
+                unreachable!("it has no response")
+            }
+
+            fn awaits(&self) -> Awaits {
+                Awaits::Request
+            }
+
+            fn leave(self, _: Arc<Row<Self>>, (): ()) {
+                let counts = self.0.clone();
+                let [started, run, most] = &mut *self.0.lock();
+                *started += 1;
+                *most = (*most).max(*started - *run);
+                tokio::spawn(async move { counts.lock()[1] += 1 });
+            }
+        }
+
+        const CROWD: usize = 100 * MOST_RESPONSES;
+        let (rows, counts) = (Rows::new(Resources::default()), Arc::new(Mutex::new([0; 3])));
+        let crowd = Vec::from_iter((0..CROWD).map(|_| Starter(counts.clone())));
+        tokio::spawn(async move { crowd.into_iter().for_each(|it| rows.add(it)) });
+        while counts.lock()[1] < CROWD {
+            yield_now().await;
+        }
+        let most = counts.lock()[2];
+        assert!(most <= 2 * MOST_RESPONSES, "{most}");
     }
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
