@@ -101,6 +101,10 @@ def test_a_notice_reaches_everyone_once_although_a_node_dies(home: Home, log_in:
         "PUT", "/send_server_notice/1", body
     )
     assert notices(ann) == [text, "Up again"]
+    ann.call("POST", f"/rooms/{room}/leave", {})
+    home.api("PUT", f"/rooms/{room}/block", {"block": True})
+    with pytest.raises(RuntimeError, match=f"{ann.id} does not get it"):
+        home.admin("notice", "--to", ann.id, "Blocked")
     home.admin("status", "--wait", "90")
 
 

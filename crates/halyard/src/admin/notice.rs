@@ -9,7 +9,7 @@ use halyard_model::{Error, Json, Role, now_ms};
 use halyard_protocol::{
     accounts::{AccountStatus, ListAccounts},
     bridges::ReadRegistry,
-    operating::SendNotice,
+    operating::{SINCE, SendNotice},
 };
 use ruma::{OwnedUserId, UserId};
 use serde_json::json;
@@ -42,6 +42,7 @@ pub async fn run(remote: &Remote, Args { text, to, all, resume }: Args) -> Resul
     let fits = !text.trim().is_empty() && text.len() <= LONGEST_TEXT_BYTES;
     ensure!(fits, "a notice has some text, and at most {LONGEST_TEXT_BYTES} bytes");
     let cluster = &remote.visit().await?;
+    ensure!(cluster.format() >= SINCE, "this works after `halyard admin finalize`");
     let mut users = if all { everyone(cluster).await? } else { Vec::new() };
     for name in &to {
         let account = halyard_moderation::account(cluster, &remote.local_user(name)?).await?;
@@ -55,9 +56,10 @@ pub async fn run(remote: &Remote, Args { text, to, all, resume }: Args) -> Resul
         let (id, kind, content) = (id.to_string(), "m.room.message".into(), content.clone());
         send(remote, cluster, SendNotice { user, id, kind, state_key: None, content })
     });
-    let count = async |sent: usize, is_sent| Ok(sent + usize::from(is_sent));
-    let sent = sends.buffer_unordered(AT_ONCE).try_fold(0, count).await?;
-    println!("Users who have the notice: {sent}.");
+    let outcomes: Vec<_> = sends.buffer_unordered(AT_ONCE).try_collect().await?;
+    let count = |wanted| outcomes.iter().filter(|it| **it == wanted).count();
+    println!("Users who have the notice: {}.", count(Outcome::Sent));
+    ensure!(count(Outcome::Refused) == 0, "the users who are named above do not have it");
     Ok(())
 }
 
@@ -80,8 +82,16 @@ async fn everyone(cluster: &Cluster) -> Result<Vec<OwnedUserId>> {
     Ok(all)
 }
 
-/// It outlasts a failover. False for an account that can take none, such as the sender's own.
-async fn send(remote: &Remote, cluster: &Cluster, notice: SendNotice) -> Result<bool> {
+#[derive(PartialEq)]
+enum Outcome {
+    Sent,
+    /// The account is the sender's own, or has just been deactivated.
+    Skipped,
+    Refused,
+}
+
+/// It outlasts a failover.
+async fn send(remote: &Remote, cluster: &Cluster, notice: SendNotice) -> Result<Outcome> {
     let (deadline, user) = (Instant::now() + PATIENCE, &notice.user);
     loop {
         let map = cluster.map();
@@ -91,11 +101,11 @@ async fn send(remote: &Remote, cluster: &Cluster, notice: SendNotice) -> Result<
             remote.call(&worker.address, notice.clone()).await
         };
         let cause = match attempt.await {
-            Ok(Ok(_)) => return Ok(true),
-            Ok(Err(Error::Refused { status: 404, .. })) => return Ok(false),
+            Ok(Ok(_)) => return Ok(Outcome::Sent),
+            Ok(Err(Error::Refused { status: 404, .. })) => return Ok(Outcome::Skipped),
             Ok(Err(refusal)) if refusal.is_refusal() => {
                 eprintln!("{user} does not get it: {refusal}");
-                return Ok(false);
+                return Ok(Outcome::Refused);
             }
             Ok(Err(error)) => error.into(),
             Err(error) => error,
