@@ -27,6 +27,9 @@ async def main() -> list[str]:
             ("GET", f"v1/rooms/{room}/timestamp_to_event?ts=0&dir=f", None),
             ("PUT", f"v3/profile/{ann.user}/m.tz", {"m.tz": "UTC"}),
             ("GET", f"v3/profile/{ann.user}", None),
+            ("POST", "v3/account/3pid/delete", {"medium": "email", "address": "ann@a.test"}),
+            ("GET", "v3/account/3pid", None),
+            ("GET", f"v3/admin/whois/{ann.user}", None),
         ]
 
         async def ask(method: str, path: str, body: object) -> Reply:
@@ -38,9 +41,15 @@ async def main() -> list[str]:
         async def are_served() -> bool:
             return await statuses() == [200] * len(requests)
 
-        assert await statuses() == [404, 404, 403, 200]
+        assert await statuses() == [404, 404, 403, 200, 403, 200, 200]
+        commands = [["disk"], ["notice", "--all", "Hello"], ["accounts", "add-email", "ann", "ann@a.test"]]
+        for words in commands:
+            code, said = await site.admin(*words)
+            assert code == 1 and "finalize" in said, said
         await site.must("finalize")
         assert await eventually(are_served, 30, 0.2)
+        for words in commands:
+            await site.must(*words)
         found = (await ask(*requests[0])).body["search_categories"]["room_events"]
         return [] if found["count"] == 2 else [f"the search gave {found}"]
 
