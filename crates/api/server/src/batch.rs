@@ -6,7 +6,7 @@
 //!
 //! No send waits. What a socket does not take is left to its connection, and so is finding out why.
 
-use std::{ops::Range, os::fd::RawFd};
+use std::{cell::Cell, ops::Range, os::fd::RawFd};
 
 use bytes::BytesMut;
 use nix::sys::socket::{MsgFlags, send};
@@ -14,11 +14,32 @@ use nix::sys::socket::{MsgFlags, send};
 /// The first of a larger batch would wait for the last for over a millisecond.
 pub const MOST_RESPONSES: usize = 128;
 const USUAL_BYTES: usize = 32 << 10;
+/// A full batch of usual responses.
+const MOST_BYTES_KEPT: usize = 256 << 10;
 
-#[derive(Default)]
+thread_local! {
+    /// The last batch's buffer. A new one would be cold, and be copied as it grows.
+    static SPARE: Cell<Option<BytesMut>> = const { Cell::new(None) };
+}
+
 pub struct Batch {
     bytes: BytesMut,
     responses: Vec<Entry>,
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        Self { bytes: SPARE.take().unwrap_or_default(), responses: Vec::new() }
+    }
+}
+
+impl Drop for Batch {
+    fn drop(&mut self) {
+        self.clear();
+        let kept =
+            Some(std::mem::take(&mut self.bytes)).filter(|it| it.capacity() <= MOST_BYTES_KEPT);
+        _ = SPARE.try_with(|spare| spare.set(kept));
+    }
 }
 
 struct Entry {
