@@ -10,6 +10,7 @@ use halyard_peers::Pdu;
 use halyard_protocol::{
     errands::{AddErrand, Errand, Task},
     forks::ReadAbsence,
+    licences::Voucher,
     purging::Block,
     rooms::{ReadRoomVersion, ReceiveFrom, Received, Source},
     unchecked::FindUnplaced,
@@ -119,15 +120,58 @@ pub async fn judge(
     if let Some(newest) = newest {
         mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
     }
-    for (id, why) in rejected {
-        tracing::debug!(%origin, %id, why, "refused an event");
-        verdicts.entry(id).and_modify(|verdict| *verdict = Err(why));
-    }
+    note_rejections(&mut verdicts, origin, rejected);
     for (id, why) in checked.dropped {
         tracing::debug!(%origin, ?id, %why, "dropped an event");
         verdicts.extend(id.map(|id| (id, Err(why.to_string()))));
     }
     Ok((verdicts, unplaced))
+}
+
+/// The same [without a fence](crate::unfenced), if the events are `origin`'s own and sound, and lack nothing.
+pub async fn judge_vouched(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: OwnedRoomId,
+    events: Vec<Box<RawValue>>,
+    voucher: Voucher,
+) -> Option<Verdicts> {
+    let (version, count) = (VERSIONS.get(&room)?, events.len());
+    let rules = rules_of(&version).ok()?;
+    let events = ctx.peers.check_events(&room, &rules, events).await.settled().ok()?.passed;
+    let is_own = |event: &Pdu| !event.fails_hash && event.sender.server_name() == origin;
+    (events.len() == count && events.iter().all(is_own)).then_some(())?;
+    let mut verdicts: Verdicts = events.iter().map(|it| (it.signed.id.clone(), Ok(()))).collect();
+    let newest = events.last()?.signed.id.clone();
+    let command = command_for(ctx, origin, &room, version, events).await.ok()?;
+    let refuse = async || Err(Error::unavailable("the voucher was refused"));
+    let Received::Done { rejected } =
+        ctx.cluster.write_vouched(command, voucher, refuse).await.ok()?
+    else {
+        return None;
+    };
+    mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
+    note_rejections(&mut verdicts, origin, rejected);
+    Some(verdicts)
+}
+
+fn note_rejections(verdicts: &mut Verdicts, origin: &ServerName, rejected: Rejected) {
+    for (id, why) in rejected {
+        tracing::debug!(%origin, %id, why, "refused an event");
+        verdicts.entry(id).and_modify(|verdict| *verdict = Err(why));
+    }
+}
+
+async fn command_for(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: &OwnedRoomId,
+    version: RoomVersionId,
+    events: Vec<Pdu>,
+) -> Result<ReceiveFrom> {
+    let receive =
+        shut_out::mark(ctx, Branch::new(events).command(room, Source::Transaction)).await?;
+    Ok(ReceiveFrom { server: origin.clone(), version, receive })
 }
 
 async fn commit(
@@ -141,9 +185,7 @@ async fn commit(
     if events.is_empty() {
         return Ok(Vec::new());
     }
-    let receive = Branch::new(events.clone()).command(&room, Source::Transaction);
-    let receive = shut_out::mark(ctx, receive).await?;
-    let command = ReceiveFrom { server: origin.clone(), version: version.clone(), receive };
+    let command = command_for(ctx, origin, &room, version.clone(), events.clone()).await?;
     let first_try = ctx.cluster.write(command).await;
     if let Some(Received::Done { rejected }) = unless_refused(first_try)? {
         VERSIONS.insert(room, version);

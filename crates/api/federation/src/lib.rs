@@ -36,6 +36,7 @@ mod spool;
 mod standing;
 mod transaction;
 mod unchecked;
+mod unfenced;
 mod unsent;
 mod vouching;
 mod watched;

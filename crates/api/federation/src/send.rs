@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use halyard_http::{ApiResult, Ctx, Signed, WithStatus};
+use halyard_http::{ApiResult, Ctx, Signed, Unconfirmed, WithStatus};
 use halyard_model::Error;
 use halyard_protocol::spool::Progress;
 use http::StatusCode;
@@ -16,16 +16,16 @@ use ruma::{
 };
 use serde_json::value::RawValue;
 
-use crate::{presence, spool, transaction::Load};
+use crate::{presence, spool, transaction::Load, unfenced};
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
 
 pub async fn receive(
     ctx: Ctx,
-    request: Signed<send::Request>,
+    request: Unconfirmed<send::Request>,
 ) -> ApiResult<WithStatus<send::Response>> {
-    let Signed { origin, body } = request;
+    let Signed { origin, body } = &request.0;
     if body.pdus.len() > MAX_PDUS || body.edus.len() > MAX_EDUS {
         let message = format!("A transaction may hold {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
         return Err(Error::invalid_param(message).into());
@@ -36,6 +36,12 @@ pub async fn receive(
         .filter_map(|it| Raw::<()>::from_json(it.clone()).get_field("room_id").ok()?);
     ctx.quotas.require_room(&ctx.cluster, rooms.chain(body.edus.iter().flat_map(stored_with)))?;
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
+    if body.edus.is_empty()
+        && let Some(verdicts) = Box::pin(unfenced::take(&ctx, origin, &body.pdus)).await
+    {
+        return Ok(WithStatus(StatusCode::OK, send::Response::new(verdicts)));
+    }
+    let Signed { origin, body } = request.confirm(&ctx).await?;
     let presence = presence::among(&ctx, &body.edus);
     let taken = spool::take_or_keep(&ctx, &origin, Load { pdus: body.pdus, edus: body.edus }).await;
     let (verdicts, progress) = taken.map_err(Error::in_doubt)?;

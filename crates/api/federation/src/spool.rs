@@ -95,6 +95,11 @@ pub async fn take_or_keep(
     }
 }
 
+/// As far as this worker has read the log.
+pub async fn keeps_nothing_of(ctx: &Ctx, origin: &OwnedServerName) -> bool {
+    keepers::of(ctx, origin).await.is_ok_and(|keepers| keepers.is_empty())
+}
+
 async fn keep(ctx: &Ctx, spool: Spool, pieces: &Pieces) -> Result<Progress> {
     let (items, typing) = pieces.only(&spool.addressee);
     let typed = timeout(TYPING_WITHIN, Box::pin(take(ctx, &spool.origin, typing))).await;

@@ -40,13 +40,13 @@ pub async fn take(ctx: &Ctx, origin: &OwnedServerName, body: Load) -> Result<(Ve
 
 /// What a transaction holds for one room.
 #[derive(Default)]
-struct Part {
-    events: Vec<Box<RawValue>>,
+pub struct Part {
+    pub events: Vec<Box<RawValue>>,
     has_state: bool,
     edus: Option<RoomEdus>,
 }
 
-fn by_room(events: Vec<Box<RawValue>>, edus: ForRooms) -> HashMap<OwnedRoomId, Part> {
+pub fn by_room(events: Vec<Box<RawValue>>, edus: ForRooms) -> HashMap<OwnedRoomId, Part> {
     #[derive(Deserialize)]
     struct InRoom {
         room_id: OwnedRoomId,

@@ -51,7 +51,7 @@ pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
 pub use seal::Seal;
 pub use services::{Ctx, PreviewRanges, Services, Settings, not_in};
 pub use shortcuts::{Call, Plain, Shortcuts};
-pub use signed::Signed;
+pub use signed::{Signed, Unconfirmed};
 pub use streamed::{
     JsonStream, Listed, MaybeStreamed, fill_in, state_pages, unless_large, whole_or_deferred,
 };

@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
-use halyard_sim::{Device, Draft, RemoteServer, Remotes, escape};
+use halyard_sim::{Device, Draft, Method, RemoteServer, Remotes, escape};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -155,6 +155,43 @@ async fn a_worker_that_cannot_hear_of_a_denial_takes_nothing_from_a_server() -> 
     site.signal(&["log-1"], nix::sys::signal::Signal::SIGSTOP)?;
     let taken = timeout(Duration::from_secs(1), far.transaction(Vec::new(), Vec::new())).await;
     assert!(!matches!(taken, Ok(Ok(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_servers_message_passes_no_fence_and_still_a_paused_worker_heeds_its_denial() -> Result<()>
+{
+    use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let nodes = ["log-1", "store-1", "relay-1", "sync-1", "sync-2"];
+    let (far, site) = (&remotes.servers()[0], Site::among(&nodes, &remotes).await?);
+    let (ann, bob) = (site.homeserver.register("ann").await?, far.user("bob"));
+    let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+    far.join(&room, &bob).await?;
+    let say = async || far.build(&room, Draft::message(&bob, "hello")).await;
+    let is_shown = async |id: &str| {
+        let path = format!("/rooms/{}/event/{}", escape(&room), escape(id));
+        anyhow::Ok(ann.request(Method::GET, &path, None).await?.status == 200)
+    };
+    let has_vouched = async |worker| {
+        anyhow::Ok(site.counted(worker, &["transactions_unfenced_total"]).await? > 0)
+    };
+    let is_unfenced = async || {
+        let id = say().await?;
+        far.deliver(&room, &[&id]).await?;
+        assert!(is_shown(&id).await?);
+        Ok(has_vouched("sync-1").await? || has_vouched("sync-2").await?)
+    };
+    crate::site::eventually("a message passes no fence", is_unfenced).await?;
+
+    let (late, worker) =
+        (say().await?, if has_vouched("sync-1").await? { "sync-1" } else { "sync-2" });
+    site.signal(&[worker], SIGSTOP)?;
+    let is_denied = async || Ok(site.admin("servers deny far.test").await.is_ok());
+    crate::site::eventually("the paused worker's licence is retired", is_denied).await?;
+    site.signal(&[worker], SIGCONT)?;
+    assert!(far.deliver(&room, &[&late]).await.is_err());
+    assert!(!is_shown(&late).await?);
     Ok(())
 }
 

@@ -82,6 +82,13 @@ impl Worker {
         Some((Device { user: token.user.clone(), device, is_suspended: false }, voucher))
     }
 
+    /// For a write that rests on the policy on other servers, which must be looked at after this call. A
+    /// change of that waits for every listed licence, whatever its scope.
+    pub fn vouch_for_policy(&self) -> Option<Voucher> {
+        let (licence, log) = (self.sought_licence()?, &self.0.directory.read().routed);
+        lists(log, licence).then(|| Voucher { licence, era: log.era(), position: log.position })
+    }
+
     /// Takes a pass and a seat from what the worker knows of a user who syncs.
     fn seat_if_followed(&self, token: &AccessToken, room: &RoomId) -> Option<()> {
         let (log, published) = (self.0.published.now().clone(), || self.0.published.now().position);
