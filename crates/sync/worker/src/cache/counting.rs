@@ -10,6 +10,8 @@ use halyard_protocol::At;
 use ruma::UserId;
 
 const MOST_COMMITS: usize = 128;
+/// Enough for nearly any counts without threads.
+const PACKED_BYTES: usize = 48;
 
 /// One member's counts at a position.
 #[derive(Clone, Default)]
@@ -18,6 +20,52 @@ pub struct Counted {
     pub unread: Unread,
     /// `None` for the default ones.
     pub rules: Option<Arc<CountingRules>>,
+}
+
+/// A follower's counts, as a room keeps them. Most rooms are quiet, and there they are packed into a fifth
+/// of the space. Either way they lie apart, since up to half of a table's places are empty.
+pub enum KeptCounts {
+    Open(Arc<Counted>),
+    Packed(Box<[u8; PACKED_BYTES]>),
+}
+
+impl KeptCounts {
+    pub fn packed(counted: Counted) -> Self {
+        Self::try_to_pack(&counted).unwrap_or_else(|| Self::Open(Arc::new(counted)))
+    }
+
+    fn try_to_pack(Counted { position, unread, rules }: &Counted) -> Option<Self> {
+        let mut bytes = [0; PACKED_BYTES];
+        let fits = rules.is_none() && postcard::to_slice(&(position, unread), &mut bytes).is_ok();
+        fits.then(|| Self::Packed(Box::new(bytes)))
+    }
+
+    pub fn pack(&mut self) {
+        if let Self::Open(counted) = self
+            && let Some(packed) = Self::try_to_pack(counted)
+        {
+            *self = packed;
+        }
+    }
+
+    pub fn get(&self) -> Arc<Counted> {
+        match self {
+            Self::Open(counted) => counted.clone(),
+            Self::Packed(bytes) => {
+                let (position, unread) =
+                    postcard::from_bytes(&bytes[..]).expect("they were packed");
+                Arc::new(Counted { position, unread, rules: None })
+            }
+        }
+    }
+
+    /// Unlike [`Self::get`], it leaves no second holder, so they can be changed in place.
+    pub fn open(self) -> Arc<Counted> {
+        match self {
+            Self::Open(counted) => counted,
+            packed => packed.get(),
+        }
+    }
 }
 
 /// The room's commits after `from` that bear on anyone's counts.
@@ -38,6 +86,10 @@ impl Countable {
             self.commits.push_back(At { position, value: commit });
         }
         (self.commits.len() > MOST_COMMITS).then(|| self.commits[MOST_COMMITS / 2].position)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.commits.is_empty()
     }
 
     pub fn has_commits_upto(&self, position: Position) -> bool {
@@ -81,5 +133,31 @@ impl Countable {
             counted.position = commit.position;
         }
         Some(counted)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Urgency;
+
+    use super::*;
+
+    #[test]
+    fn counts_are_packed_unless_they_have_threads_or_rules_and_come_back_the_same() {
+        let mut plain = Counted { position: Position(1 << 40), ..Counted::default() };
+        plain.unread.tally.notifying = 1_000_000;
+        plain.unread.main.add(999_000, 1_000_000, Urgency::Notify);
+        let (mut threaded, mut ruled) = (plain.clone(), plain.clone());
+        let root = format!("${}", "a".repeat(43)).try_into().unwrap();
+        threaded.unread.threads.insert(root, plain.unread.main);
+        ruled.rules = Some(Arc::new(CountingRules::or_default(None).clone()));
+        for (counted, is_packed) in [(plain, true), (threaded, false), (ruled, false)] {
+            let kept = KeptCounts::packed(counted.clone());
+            assert_eq!(matches!(kept, KeptCounts::Packed(_)), is_packed);
+            let Counted { position, unread, rules } = &*kept.open();
+            assert!(
+                (position, unread, rules) == (&counted.position, &counted.unread, &counted.rules)
+            );
+        }
     }
 }

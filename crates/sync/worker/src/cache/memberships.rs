@@ -129,7 +129,9 @@ impl Memberships {
         settings: Option<&Settings>,
     ) -> Self {
         rooms.sort_by_cached_key(|own| Hint::of(own.standing.room.as_str()));
-        let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
+        let mut all = Self::default();
+        all.rooms.reserve_exact(rooms.len());
+        all.by_hint.reserve_exact(rooms.len());
         if rooms.iter().any(|own| own.activity.is_some()) {
             all.activity.extend(rooms.iter().map(|own| own.activity.unwrap_or_default()));
         }

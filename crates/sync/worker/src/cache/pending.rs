@@ -54,6 +54,10 @@ impl Pending {
         self.0[place.expect("only expected bodies are fetched")].1 = Some(arrival.clone());
     }
 
+    pub fn shrink(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
     /// The oldest body, if it is here.
     pub fn pop(&mut self) -> Option<(Position, Arrival)> {
         let (position, arrival) = self.0.pop_front_if(|(_, arrival)| arrival.is_some())?;

@@ -20,7 +20,7 @@ use super::{
     absent::{Absent, Attendance},
     aging::Aging,
     company::Company,
-    counting::{Countable, Counted},
+    counting::{Countable, Counted, KeptCounts},
     pending::{Arrival, Pending},
     recent::{Recent, Start},
     shown_typing::TypingOutline,
@@ -63,8 +63,8 @@ struct State {
 
 struct Follower {
     name: Arc<str>,
-    /// `None` if a change may have been missed. Apart, since up to half of a table's places are empty.
-    counted: Option<Arc<Counted>>,
+    /// `None` if a change may have been missed.
+    counted: Option<KeptCounts>,
     /// The position of the last answer that read the room.
     answered: Position,
 }
@@ -114,7 +114,7 @@ impl Room {
 
     /// The room brings `counted` forward, or drops it if a commit since is not there.
     pub fn add_follower(&self, user: &User, counted: Option<Counted>) {
-        let (name, counted) = (user.name.clone(), counted.map(Arc::new));
+        let (name, counted) = (user.name.clone(), counted.map(KeptCounts::packed));
         let follower = Follower { name, counted, answered: Position(0) };
         self.state.lock().followers.insert(user.serial, follower);
     }
@@ -136,8 +136,11 @@ impl Room {
     pub fn copy(&self, user: &User, upto: Position) -> (At<Start>, Option<Counted>) {
         let state = self.state.lock();
         let position = state.pending.settled_within(upto);
-        let kept = state.followers.get(&user.serial).and_then(|it| it.counted.as_deref());
-        let kept = kept.filter(|counted| counted.position <= position).cloned();
+        let kept = state.followers.get(&user.serial).and_then(|it| it.counted.as_ref());
+        let kept = kept
+            .map(KeptCounts::get)
+            .filter(|it| it.position <= position)
+            .map(Arc::unwrap_or_clone);
         let counted = kept.and_then(|kept| state.countable.advance(kept, &user.id, position));
         (At { position, value: state.recent.start_after(position) }, counted)
     }
@@ -241,15 +244,19 @@ impl Room {
         let State { followers, countable, .. } = &*self.state.lock();
         let follower = followers.get(&user.serial);
         follower.is_some_and(|it| {
-            !it.counted.as_ref().is_some_and(|it| countable.continues(it) && fits(it))
+            let counted = it.counted.as_ref().map(KeptCounts::get);
+            !counted.is_some_and(|it| countable.continues(&it) && fits(&it))
         })
     }
 
     pub fn note_count(&self, user: &User, counted: Counted) {
         if let Some(follower) = self.state.lock().followers.get_mut(&user.serial)
-            && follower.counted.as_ref().is_none_or(|known| known.position <= counted.position)
+            && follower
+                .counted
+                .as_ref()
+                .is_none_or(|known| known.get().position <= counted.position)
         {
-            follower.counted = Some(Arc::new(counted));
+            follower.counted = Some(KeptCounts::packed(counted));
         }
     }
 
@@ -332,6 +339,7 @@ impl Room {
     pub fn trim(&self, position: Position) {
         let mut state = self.state.lock();
         state.count_upto(position);
+        state.shrink_if_quiet();
         self.aging.reweigh(state.drop_typing_upto(position), 0);
         let (typists, absent) = state.typists_after(position);
         absent.keep_only(typists);
@@ -399,29 +407,42 @@ impl State {
             return;
         }
         for follower in self.followers.values_mut() {
-            if let Some(behind) = follower.counted.take_if(|counted| counted.position < position) {
+            let brought_up = follower.counted.take().map(KeptCounts::open).and_then(|counted| {
+                if counted.position >= position {
+                    return Some(counted);
+                }
                 let user =
                     <&UserId>::try_from(&*follower.name).expect("a follower is named by its id");
-                follower.counted = self.countable.advance_shared(behind, user, position);
-            }
+                self.countable.advance_shared(counted, user, position)
+            });
+            follower.counted = brought_up.map(KeptCounts::Open);
         }
         self.countable.drop_upto(position);
+    }
+
+    fn shrink_if_quiet(&mut self) {
+        if self.countable.is_empty() {
+            self.pending.shrink();
+            self.followers.values_mut().flat_map(|it| &mut it.counted).for_each(KeptCounts::pack);
+        }
     }
 
     /// For an answer at the newest position, which no other is about to fall behind.
     fn newest_counts(&mut self, user: &User, upto: Position) -> Option<Arc<Counted>> {
         let kept = &mut self.followers.get_mut(&user.serial)?.counted;
-        *kept = self.countable.advance_shared(kept.take()?, &user.id, upto);
-        kept.clone().filter(|counted| counted.position <= upto)
+        let counted = self.countable.advance_shared(kept.take()?.open(), &user.id, upto)?;
+        *kept = Some(KeptCounts::Open(counted.clone()));
+        Some(counted).filter(|counted| counted.position <= upto)
     }
 
     fn counts(&mut self, user: &User, upto: Position) -> Option<Counted> {
         let follower = self.followers.get_mut(&user.serial)?;
         // What is kept lags one answer behind, since another device may be a step slower.
         let kept_upto = std::mem::replace(&mut follower.answered, upto).min(upto);
-        follower.counted =
-            self.countable.advance_shared(follower.counted.take()?, &user.id, kept_upto);
-        let kept = follower.counted.as_deref().filter(|counted| counted.position <= upto)?.clone();
+        let kept = follower.counted.take()?.open();
+        let kept = self.countable.advance_shared(kept, &user.id, kept_upto)?;
+        follower.counted = Some(KeptCounts::Open(kept.clone()));
+        let kept = (kept.position <= upto).then(|| Counted::clone(&kept))?;
         self.countable.advance(kept, &user.id, upto)
     }
 }
