@@ -260,6 +260,15 @@ mod tests {
     }
 
     #[test]
+    fn a_request_is_cut_if_its_worker_falls_just_after_it_was_picked() {
+        let mut balancer = checked(3);
+        balancer.health.is_constant = true;
+        let way = balancer.way_to(1);
+        check_twice(&mut balancer, 1..2, false);
+        assert!(way.is_cut().now_or_never().is_some());
+    }
+
+    #[test]
     fn ten_failed_checks_cut_once_whichever_slice_made_them() {
         for found in [State::Answering, State::Silent] {
             let (mut own, mut other, down) = (checked(3), checked(3), [(1, found)].into());

@@ -16,10 +16,8 @@ use hyper_util::{
 use parking_lot::{Mutex, RwLock};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep, timeout_at},
-};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     balancer::Balancer,
@@ -101,15 +99,15 @@ pub(crate) struct Way {
     pub worker: usize,
     pub is_fronted: bool,
     pub address: Authority,
-    /// Told when whoever is at that address is given up.
-    pub cut: Option<Arc<Notify>>,
+    /// Cancelled when whoever is at that address is given up, even if that is before the request leaves.
+    pub cut: Option<CancellationToken>,
 }
 
 impl Way {
     /// A machine that hangs or vanishes closes no connection, so a balancer does.
     pub async fn is_cut(&self) -> anyhow::Error {
         match &self.cut {
-            Some(cut) => Box::pin(cut.notified()).await,
+            Some(cut) => Box::pin(cut.cancelled()).await,
             None => std::future::pending().await,
         }
         anyhow::anyhow!("{} has stopped answering", self.address)

@@ -27,7 +27,7 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use self::register::{Answer, Call, Register};
 use crate::{Homeserver, clock::Micros, report::Counter, workload::Slice};
@@ -55,7 +55,7 @@ pub struct Shortfall {
 #[derive(Default)]
 struct Peer {
     is_absent: AtomicBool,
-    leaves: Arc<Notify>,
+    leaves: Mutex<CancellationToken>,
 }
 
 #[derive(Default)]
@@ -156,9 +156,9 @@ impl Roll {
         self.peers[slice].is_absent.load(Relaxed)
     }
 
-    /// Told whenever the slice becomes absent.
-    pub fn leaves(&self, slice: usize) -> Arc<Notify> {
-        self.peers[slice].leaves.clone()
+    /// Cancelled when the slice next becomes absent.
+    pub fn leaves(&self, slice: usize) -> CancellationToken {
+        self.peers[slice].leaves.lock().clone()
     }
 
     /// Whether this slice has stood still since then, or its network has been slow.
@@ -196,7 +196,7 @@ impl Roll {
     fn set_absent(&self, slice: usize, is_absent: bool) {
         let peer = &self.peers[slice];
         if !peer.is_absent.swap(is_absent, Relaxed) && is_absent {
-            peer.leaves.notify_waiters();
+            std::mem::take(&mut *peer.leaves.lock()).cancel();
         }
     }
 

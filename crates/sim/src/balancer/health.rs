@@ -25,10 +25,11 @@ use http::Method;
 use serde::{Deserialize, Serialize};
 use tokio::{
     runtime::Builder,
-    sync::{Notify, oneshot},
+    sync::oneshot,
     task::spawn_blocking,
     time::{Instant, sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     Homeserver,
@@ -74,8 +75,8 @@ pub struct Health {
 
 #[derive(Default)]
 struct Worker {
-    /// Each open request holds it, and is told when the worker goes down.
-    cut: Arc<Notify>,
+    /// Each open request holds it, and is cut when the worker goes down.
+    cut: CancellationToken,
     state: State,
     is_doubted: bool,
     /// Since when its checks disagree with `state`. It takes two in a row.
@@ -95,6 +96,10 @@ impl Worker {
         self.state != State::Up
     }
 
+    fn cut_requests(&mut self) {
+        std::mem::take(&mut self.cut).cancel();
+    }
+
     fn note(&mut self, check: State) {
         match check {
             State::Silent => self.silent_at = Some(clock::now()),
@@ -107,7 +112,7 @@ impl Worker {
         let was_down = std::mem::replace(&mut self.state, state) != State::Up;
         let falls = !was_down && self.is_down();
         if falls {
-            self.cut.notify_waiters();
+            self.cut_requests();
         }
         self.down_since = self.is_down().then(|| self.down_since.unwrap_or_else(Instant::now));
         self.down_at = (was_down || self.is_down()).then(Instant::now).or(self.down_at);
@@ -128,7 +133,7 @@ impl Health {
         self.workers.iter().filter(|worker| worker.is_down()).count()
     }
 
-    pub fn cut(&self, worker: usize) -> Option<Arc<Notify>> {
+    pub fn cut(&self, worker: usize) -> Option<CancellationToken> {
         self.is_constant.then(|| self.workers[worker].cut.clone())
     }
 
@@ -215,10 +220,9 @@ impl Health {
         let down = self.workers.iter().filter(|worker| worker.is_down());
         let is_expected =
             |it: &&Worker| now < it.answered_at.map_or(since, |at| at.max(since)) + EXPECTED_FOR;
-        if 10 * down.clone().filter(is_expected).count() <= count || now >= since + LONGEST_RECOVERY
-        {
+        if 10 * down.filter(is_expected).count() <= count || now >= since + LONGEST_RECOVERY {
             self.recovers_since = None;
-            down.for_each(|worker| worker.cut.notify_waiters());
+            self.workers.iter_mut().filter(|it| it.is_down()).for_each(Worker::cut_requests);
         }
     }
 
