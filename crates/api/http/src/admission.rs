@@ -1,15 +1,15 @@
 //! What a request claims of the node.
 
-use std::any::TypeId;
+use std::{any::TypeId, time::Duration};
 
-use halyard_budget::{Access, Claim, Class, Principal, overloaded, work_of};
+use halyard_budget::{Access, Claim, Class, LONGEST_WAIT, Principal, overloaded, work_of};
 use halyard_model::Result;
 use http::Method;
 use ruma::api::client::{
     read_marker::set_read_marker, receipt::create_receipt, typing::create_typing_event,
 };
 
-use crate::{Connection, Incoming, Limiter};
+use crate::{Connection, Incoming, Limiter, Services, shortcuts::is_frequent};
 
 /// Even the longest message counts against its sender's rate as only a few requests.
 const WORK_PER_REQUEST: u32 = 4;
@@ -26,7 +26,15 @@ pub(crate) fn is_signal<R: 'static>() -> bool {
 
 impl Incoming {
     /// Waits to be let in at the node's gate.
-    pub(crate) async fn admit<R: 'static>(&self, principal: Principal) -> Result<()> {
+    pub(crate) async fn admit<R: 'static>(
+        &self,
+        services: &Services,
+        principal: Principal,
+    ) -> Result<()> {
+        if is_frequent::<R>() && !self.is_repeat {
+            let patience = if is_signal::<R>() { Duration::ZERO } else { LONGEST_WAIT };
+            self.unless_abandoned(services.worker.let_devices_return(patience).await?)?;
+        }
         let class = match self.access() {
             Access::Read => Class::Read,
             Access::Write if is_signal::<R>() => Class::Signal,

@@ -22,6 +22,7 @@ mod load;
 mod offload;
 mod published;
 mod rollbacks;
+mod rush;
 mod shared;
 mod sightings;
 mod worker;

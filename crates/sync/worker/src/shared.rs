@@ -13,7 +13,10 @@ use halyard_presence::Presence;
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::{
+    sync::{Notify, Semaphore, mpsc},
+    time::Instant,
+};
 
 use crate::{
     Backend,
@@ -28,6 +31,7 @@ use crate::{
     },
     published::Published,
     rollbacks::Rollbacks,
+    rush::Rush,
     sightings::Sightings,
 };
 
@@ -79,6 +83,7 @@ pub struct Shared<B> {
     /// What the backend last said.
     pub is_stalled: AtomicBool,
     pub rollbacks: Rollbacks,
+    pub rush: Rush,
     pub bursts: Arc<Bursts>,
     /// For the readers of a mass change.
     pub turns: Turns,
@@ -138,6 +143,7 @@ impl<B: Backend> Shared<B> {
             backend,
             is_stalled: AtomicBool::new(false),
             rollbacks: Rollbacks::default(),
+            rush: Rush::new(Instant::now()),
             bursts: Arc::new(Bursts::new()),
             turns: Turns::for_this_runtime(),
             memo: Memo::new(config.memo_bytes),

@@ -216,6 +216,9 @@ impl<B: Backend> Worker<B> {
             // The user may have been dropped since the last poll, for a reason that is past.
             poller.listener = None;
         }
+        let is_cold = || self.0.known_user(&access.user).is_none_or(|it| it.loaded_at().is_none());
+        let is_returning = !has_parked && matches!(poller.token, Ok(Some(_))) && is_cold();
+        let mut returning = is_returning.then(|| self.0.rush.join());
         loop {
             let user = match &poller.listener {
                 Some(listener) => listener.user.clone(),
@@ -227,6 +230,7 @@ impl<B: Backend> Worker<B> {
             let wakes = poller.wakes(&user);
             let poll = Poll { has_parked, ..self.poll(poller, access, params) };
             let outcome = poll.attempt_within_limit(&user, poller.quiet_upto).await;
+            returning.iter_mut().for_each(|it| it.is_served = outcome.is_ok());
             if matches!(outcome, Ok(Outcome::Answer(_))) {
                 poll.note_sighting(&user);
                 poll.note_presence(&user);

@@ -133,3 +133,28 @@ async fn a_late_worker_keeps_its_polls_but_tells_none_that_nothing_changed() {
     client.woken(poll).await;
     assert!(client.park(&worker).await.await.unwrap().is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn messages_wait_for_the_crowd_that_returns_after_a_restart_and_for_no_other() {
+    for (age, has_tokens, waits) in [(1, true, true), (1, false, false), (100, true, false)] {
+        let world = World::new();
+        let (earlier, mut clients) = (world.worker(), members(&world, names().take(300)));
+        for client in clients.iter_mut().filter(|_| has_tokens) {
+            client.params.filter = Some(r#"{"room":{"rooms":[]}}"#.into());
+            client.sync(&earlier).await;
+        }
+        let worker = world.worker();
+        sleep(age * SECOND).await;
+        world.lock().delays_ms = vec![1000; 8];
+        let writes = async {
+            sleep(SECOND / 2).await;
+            let is_refused = worker.let_devices_return(Duration::ZERO).await.is_err();
+            (is_refused, worker.let_devices_return(8 * SECOND).await.unwrap())
+        };
+        let (answers, held) =
+            futures::join!(join_all(clients.iter().map(|client| client.ask(&worker))), writes);
+        assert!(answers.iter().all(Result::is_ok));
+        assert_eq!(held, (waits, waits));
+        assert_eq!(worker.let_devices_return(Duration::ZERO).await, Ok(false));
+    }
+}
