@@ -115,6 +115,7 @@ def parse() -> argparse.Namespace:
     command.add_argument("--data", type=Path, required=True, help="keeps the world between plays")
     command.add_argument("--out", type=Path, required=True, help="gets what `merge` needs")
     command.add_argument("--rejoin", action="store_true", help="the run, after a loss of power")
+    command.add_argument("--slices-sharing", type=int, default=1, help=argparse.SUPPRESS)
     command.set_defaults(do=play.play)
 
     command = commands.add_parser("stop", help="end the play on this machine, and so on all")

@@ -94,6 +94,9 @@ def run(args: Namespace) -> int:
                 stack.callback(proxy.kill)
             play = [sys.executable, folder / "fleet.pyz", "play", "--host", host]
             play += ["--halyard", args.halyard, "--server", args.server or args.halyard]
+            if args.zone_trials:
+                # A real balancer serves every zone, so no core gets all of a worker's crowd.
+                play += [f"--slices-sharing={args.zones}"]
             plays[host] = start([*there, *play, "--data", data, "--out", out], out / "play.log")
         for number in ENDING_SIGNALS:
             signal.signal(number, lambda *_: plays[layout.conductor.host].terminate())

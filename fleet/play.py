@@ -92,6 +92,15 @@ def stop(args: Namespace) -> int:
     return 0
 
 
+def shared_cores(layout: Layout, machine: Machine, slices_sharing: int) -> set[int]:
+    """A slice uses the cores of all slices in its group, and a node only its own."""
+    slices = layout.with_role(SIMULATOR)
+    if machine not in slices:
+        return set(machine.cores)
+    first = slices.index(machine) // slices_sharing * slices_sharing
+    return {core for each in slices[first : first + slices_sharing] for core in each.cores}
+
+
 def copy_or_link(source: str, copy: str) -> None:
     """The files of rows never change, so a play can share them with its world."""
     is_of_rows = Path(source).parent.name in ("tables", "blobs")
@@ -114,6 +123,7 @@ class Part:
         has_world = self.world.exists() or not self.keeps_world
         self.meeting = Meeting(layout, machine, Progress(has_world=has_world, life=life))
         self.cutter = Cutter(layout, machine)
+        self.cores = shared_cores(layout, machine, args.slices_sharing)
         self.faults = sorted(
             [*self.workload.get("faults", []), *layout.faults], key=lambda fault: fault["at_s"]
         )
@@ -156,8 +166,8 @@ class Part:
         self.reach(Stage.SETTLED)
 
     def pin(self) -> None:
-        for thread in threading.enumerate() if self.machine.cores else []:
-            os.sched_setaffinity(thread.native_id or 0, self.machine.cores)
+        for thread in threading.enumerate() if self.cores else []:
+            os.sched_setaffinity(thread.native_id or 0, self.cores)
 
     def make_world(self) -> None:
         for old in [*self.data.glob("world-*"), self.data / "live"]:
