@@ -11,6 +11,8 @@ became of each decision.
 | [Warm shards, one queue and one reading of health](warm-shards-one-queue-one-reading.md) | One design for takeovers, half the CPU, uneven machines and 1,000 nodes | Mostly built |
 | [The deal in the map](the-deal-in-the-map.md) | Each shard has an owner and a standby in the replicated map, and balancers follow that | Stands |
 | [Standbys copy from memory](standbys-copy-from-memory.md) | A standby asks the owner for its users, users without a request doze, and a licence covers only some shards | Stands |
+| [Where a takeover spends its time](where-a-takeover-spends-its-time.md) | The workers' CPU is the largest part, and rosters come from a warm worker | Stands |
+| [Devices first, after a restart](devices-first-after-a-restart.md) | Messages wait while a crowd of returning devices is loaded, and quiet rooms' counts are packed | Stands |
 | [Acknowledgements travel in the feed](acknowledgements-in-the-feed.md) | Every worker hears what to-device messages a store has deleted, and nothing is gathered | Stands |
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
 | [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, and starting nodes ask few others | Stands. It has not run on many machines |
