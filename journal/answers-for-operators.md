@@ -17,6 +17,10 @@ Each answer was built so that the path of a message pays nothing for it.
 | Request latency | One histogram of eight buckets for each endpoint, where the handlers are mounted | Polls, whose time is their wait |
 | Active users | A worker counts its sightings, which it walks each minute anyway. The log's leader counts 7 and 30 days from the stores every six hours, resting nine times as long as it works | A day. A store hears of a use up to a day late, so brief users would be missed half of the time |
 
+[The manual](../docs/performance.md#email-moving-and-the-operators-commands) has their times. A first notice to 30,000 accounts had not
+ended when its run was stopped after about 100 s, which fits the 240 a second of a smaller run. At that rate two million take over two
+hours. The histogram and the origins' marks were not timed by themselves.
+
 ## What they meet
 
 | It meets | What they do |

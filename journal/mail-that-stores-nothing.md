@@ -43,6 +43,24 @@ The limit for an address is kept by one worker, so it does not grow with the clu
 mails that they cause would be useless to the owner, since each waits for the stranger's client. So every reset's page also takes a
 new password directly.
 
+Timed in turn on a busy machine, a request for a reset took 4.9 ms with and without an account among 100 accounts (100 of each), and
+3.8 and 4.0 ms among 30,000 (300 of each). A wrong password took 1,505 ms either way. Only medians and the p90 were compared, and not
+what a mail that is being sent does to the time of other requests.
+
+## A move pays for the job
+
+I expected an address to cost a move about what a link does. Single runs of a last pass with 10,000 accounts, on a busy machine whose
+first passes took 15, 12 and 9 s for the same work:
+
+| Each account has | Last pass |
+|---|---|
+| An address and a linked token | 19.7 s |
+| Only the token | 4.4 s |
+| Neither | 3.2 s |
+
+Each address takes three commits and waits for its job's reads, all while the service is down. That is not mended. The importer knows
+that its addresses are unique, so it could bring the account's row in the earlier passes, and write only the holder in the last.
+
 ## What it meets
 
 | It meets | What it does |
