@@ -98,7 +98,10 @@ await serve(
     // As Element Web does when its user goes idle. It takes effect with the next poll.
     set_sync_presence: ({ presence }) => client.setSyncPresence(presence),
     set_presence: ({ presence, message }) => client.setPresence({ presence, status_msg: message }),
-    presence: ({ user }) => [client.getUser(user)?.presence, client.getUser(user)?.presenceStatusMsg],
+    presence: ({ user }) => [
+      client.getUser(user)?.presence,
+      client.getUser(user)?.presenceStatusMsg,
+    ],
     dehydrate: () => crypto.startDehydration(),
     log_out: async () => void (await client.logout(true)),
     // As Element Web's panel of notifications asks.
