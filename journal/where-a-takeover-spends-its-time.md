@@ -50,5 +50,8 @@ towards which one commit counts for 1 MiB at most, so that a mass change stays f
 
 ## What is left
 
+In the same play, a zone that was then cut off took 10.6 s, where it had taken 2.8. Clients of one worker were told to wait 5 s, as a worker does that has run out of files. We think that the planner of that build, which moved
+shards without need, had left it too many. The slices' cores were full too, since a cut zone's packets cross a bridge on the sender's core. So slices now share their cores across zones in such trials.
+
 When a paused zone returns, its workers fetch the bodies of all that they missed, 36,000 after 15 s. With the followers' catching up that nearly fills the stores for a second, and the p99 of the return was 137 and 285 ms.
 Such a worker could drop its cache and copy it again, but only if it knows that its shards have another warm holder, which it reads last.
