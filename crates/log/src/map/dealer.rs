@@ -3,6 +3,7 @@
 //! This module knows the time and what workers have said. [`rules`] turns that into the next deal, as a
 //! pure function, by the three changes that [`table`] allows. All that must outlast a leader is in the deal.
 
+mod homes;
 mod rules;
 mod table;
 
@@ -43,11 +44,13 @@ pub struct Advice {
     pub most_owned: usize,
     /// Whether it may be given shards to fill that have an owner already.
     pub has_room: bool,
+    /// Whether it has so little to do that its shards may be moved only to bring them home.
+    pub is_idle: bool,
 }
 
 impl Default for Advice {
     fn default() -> Self {
-        Self { share: 1.0, most_owned: Shard::COUNT.into(), has_room: true }
+        Self { share: 1.0, most_owned: Shard::COUNT.into(), has_room: true, is_idle: false }
     }
 }
 
@@ -177,6 +180,7 @@ impl Dealer {
                 zone: map.zone_of(name).map(str::to_owned),
                 state,
                 is_up,
+                has_range: node(name).is_some_and(|it| !it.draining),
                 is_draining: node(name).is_some_and(|it| it.draining),
                 advice: self.advice.get(name).copied().unwrap_or_default(),
             }

@@ -26,6 +26,7 @@ const SWAP_SHOWS_AFTER: Duration = Duration::from_secs(2);
 const PRICE_OF_A_SWAP: i32 = 4;
 /// A worker that has been silent for longer neither gives nor takes.
 const HEARD_WITHIN: Duration = Duration::from_millis(1500);
+const IDLE: f32 = 0.2;
 /// An owned shard is one unit. Following the feed for so many, as owner or standby, is another.
 const HELD_IN_A_UNIT: usize = 5;
 
@@ -70,15 +71,17 @@ impl Relief {
         let mut planner = self.planner.clone();
         let mut plan = planner.plan(loads.iter().map(|(name, it)| (name.as_str(), *it)), now);
         let swapped = relieve(&mut plan, deal, &loads);
-        let advice = self.workers.iter().map(|(name, Worker { speed, .. })| {
+        let advice = self.workers.iter().map(|(name, Worker { speed, reading, .. })| {
             let (owned, room) = (deal.holding(name).owned.len(), plan.room(name) as usize);
             let most_owned = match swapped.get(name.as_str()) {
                 Some(change) => owned.saturating_add_signed(*change),
                 // It may be the standby of a slow worker, and have been passed over.
                 None if !swapped.is_empty() => owned,
-                None => owned + room,
+                None => (owned + room).min(Shard::COUNT.into()),
             };
-            (name.clone(), Advice { share: speed.share, most_owned, has_room: plan.has_room(name) })
+            let has_room = plan.has_room(name);
+            let is_idle = has_room && reading.busy_lately < IDLE;
+            (name.clone(), Advice { share: speed.share, most_owned, has_room, is_idle })
         });
         advice.collect()
     }

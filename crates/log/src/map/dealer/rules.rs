@@ -2,15 +2,13 @@
 //!
 //! [`mend`] does what cannot wait. [`improve`] makes planned moves, a few in each round: it adds a holder,
 //! waits until that is warm, swaps, and drops the holder that was replaced.
-//!
-//! A shard's *home* is the worker that would own it in [even ranges](Deal::even), as at first. Swaps take
-//! it back there where they can, so that a balancer which serves one range goes on needing few workers.
 
 use std::collections::{BTreeMap, BinaryHeap};
 
 use halyard_model::{Deal, Shard, affinity};
 use itertools::Itertools;
 
+use super::homes::Homes;
 use super::table::{Holdings, MOST_HOLDERS, Place, State, Table, Worker, shards};
 
 /// An owner and a standby.
@@ -72,20 +70,23 @@ pub fn mend(table: &mut Table) {
     }
     let is_over = |table: &Table, it| table.tally(it).owned > table.workers[it].advice.most_owned;
     if (0..table.workers.len()).any(|worker| is_over(table, worker)) {
-        swap_while(table, |table, Swap { giver, .. }| is_over(table, giver));
+        swap_while(table, &Homes::of(table.workers), |table, Swap { giver, .. }| {
+            is_over(table, giver)
+        });
     }
 }
 
 pub fn improve(table: &mut Table) {
-    let mut takers = Takers::new(table);
+    let (mut takers, homes) = (Takers::new(table), &Homes::of(table.workers));
     for shard in shards().filter(|_| !takers.all.is_empty()).collect_vec() {
         choose_who_goes(table, shard);
         finish_replacing(table, shard, takers.all.len());
         give_a_standby(table, shard, &mut takers);
+        bring_home(table, shard, &takers, homes);
     }
-    even_out_places(table, &takers);
+    even_out_places(table, &takers, homes);
     let (share, mut taken) = (due_to_own(table), vec![0.0; table.workers.len()]);
-    swap_while(table, |table, Swap { giver, taker, gap, goes_home }| {
+    swap_while(table, homes, |table, Swap { giver, taker, gap, goes_home }| {
         let owned = |it: usize| table.tally(it).owned as f32;
         let is_needed =
             owned(taker) + 0.5 < share[taker] || owned(giver) > MOST_OWNED * share[giver];
@@ -177,8 +178,29 @@ fn give_a_standby(table: &mut Table, shard: Shard, takers: &mut Takers) {
     }
 }
 
+/// Has its home fill it in place of another holder, and then take it over.
+fn bring_home(table: &mut Table, shard: Shard, takers: &Takers, homes: &Homes) {
+    let Some(home) = homes.calling(table, shard) else { return };
+    let places = table.places(shard);
+    if let Some(nth) = places.iter().position(|it| it.worker == home) {
+        if nth > 0 && places[nth].is_warm && !places[nth].is_going && may_own(table, home) {
+            table.swap(shard, nth);
+        }
+    } else if let &[owner, standby] = places
+        && owner.is_warm
+        && !(owner.is_going || standby.is_going)
+        && takers.may_fill(table, home)
+    {
+        let flaws = |it: Place| {
+            (!are_apart(table, it.worker, home), !it.is_warm, table.tally(it.worker).kept)
+        };
+        table.set_going(shard, (flaws(standby) > flaws(owner)).into(), true);
+        table.add(shard, home);
+    }
+}
+
 /// Fills workers that hold less than their due, in place of those that hold more.
-fn even_out_places(table: &mut Table, takers: &Takers) {
+fn even_out_places(table: &mut Table, takers: &Takers, homes: &Homes) {
     let surplus = |table: &Table, it: usize| table.tally(it).kept as f32 - takers.places_due(it);
     for &taker in &takers.all {
         let is_hungry = |table: &Table| {
@@ -200,7 +222,7 @@ fn even_out_places(table: &mut Table, takers: &Takers) {
             let may_go = |(_, going, kept): &(usize, usize, usize)| {
                 let stays_apart =
                     are_apart(table, taker, *kept) || !are_apart(table, *going, *kept);
-                surplus(table, *going) >= 0.5 && stays_apart
+                surplus(table, *going) >= 0.5 && stays_apart && !homes.keeps(shard, *going)
             };
             let choices = [(0, one.worker, other.worker), (1, other.worker, one.worker)];
             let by_surplus = |it: &(_, usize, _)| surplus(table, it.1) as usize / usize::from(run);
@@ -222,8 +244,7 @@ struct Swap {
 
 /// Swaps shards to their warm standbys for as long as that is due. Those that go home come first, and
 /// then the widest gaps.
-fn swap_while(table: &mut Table, mut is_due: impl FnMut(&Table, Swap) -> bool) {
-    let homes = homes(table.workers);
+fn swap_while(table: &mut Table, homes: &Homes, mut is_due: impl FnMut(&Table, Swap) -> bool) {
     let share = due_to_own(table);
     let gap = |table: &Table, (giver, taker): (usize, usize)| {
         let over = |it: usize| table.tally(it).owned as f32 - share[it];
@@ -235,8 +256,10 @@ fn swap_while(table: &mut Table, mut is_due: impl FnMut(&Table, Swap) -> bool) {
         let heir = places.iter().skip(1).position(|it| it.is_warm && !it.is_going);
         if let Some(nth) = heir.map(|it| it + 1).filter(|_| table.may_take(places[0].worker)) {
             let (giver, taker) = (places[0].worker, places[nth].worker);
-            let goes_home = homes[usize::from(shard.0)] == taker;
-            pairs.entry(((giver, taker), goes_home)).or_default().push((shard, nth));
+            if homes.calling(table, shard) != Some(giver) {
+                let goes_home = homes.get(shard) == Some(taker);
+                pairs.entry(((giver, taker), goes_home)).or_default().push((shard, nth));
+            }
         }
     }
     let mut pairs = Vec::from_iter(pairs);
@@ -261,17 +284,6 @@ fn swap_while(table: &mut Table, mut is_due: impl FnMut(&Table, Swap) -> bool) {
         }
         widest_first.push((rank(table, pair, shards.len()), at));
     }
-}
-
-/// By shard.
-fn homes(workers: &[Worker]) -> Vec<usize> {
-    let staying = || workers.iter().enumerate().filter(|(_, worker)| !worker.is_leaving());
-    let (even, mut homes) =
-        (Deal::even(staying().map(|it| &it.1.name)), vec![0; Shard::COUNT.into()]);
-    for (at, worker) in staying() {
-        even.holding(&worker.name).owned.iter().for_each(|shard| homes[usize::from(shard.0)] = at);
-    }
-    homes
 }
 
 /// Chooses further holders, so that each worker shares its shards evenly with those of other zones.

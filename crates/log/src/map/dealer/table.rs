@@ -20,6 +20,8 @@ pub struct Worker {
     /// Nothing says that it is down or starting. Otherwise all its shards are cold.
     pub is_up: bool,
     pub is_draining: bool,
+    /// It is the [home](super::homes) of some shards, even while it is gone.
+    pub has_range: bool,
     pub advice: Advice,
 }
 

@@ -118,6 +118,27 @@ impl World {
 }
 
 #[test]
+fn many_idle_workers_come_to_own_a_range_each_and_a_death_shifts_none() {
+    for zones in [0, 3] {
+        let mut world = World::settled(12, zones);
+        (12..40).for_each(|it| world.join(it, (zones > 0).then(|| it % zones)));
+        let idle = Advice { is_idle: true, ..Advice::default() };
+        world.dealer.advice.extend((0..40).map(|it| (name(it), idle)));
+        let even = Deal::even(world.map.nodes.keys());
+        let is_at_home =
+            |world: &World, it| (&even.holding(&name(it)).owned - &world.of(it).owned).is_empty();
+        world.seconds(10);
+        assert!((0..40).all(|it| is_at_home(&world, it)) && world.cold_swaps == 0);
+        world.seconds(6);
+        world.assert_whole();
+
+        world.kill(7);
+        world.seconds(65);
+        assert!((0..40).all(|it| is_at_home(&world, it) == (it != 7)));
+    }
+}
+
+#[test]
 fn there_is_no_deal_before_format_7() {
     let mut world = World::default();
     world.join(0, None);

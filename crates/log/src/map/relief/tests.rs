@@ -155,6 +155,21 @@ fn away_from_home(now: &Deal, first: &Deal) -> usize {
 }
 
 #[test]
+fn an_idle_cluster_that_grows_from_120_workers_to_400_has_ranges_again_within_20_s() {
+    let mut world = World::settled([10.0; 400]);
+    let (even, all) = (world.deal(), world.map.nodes.clone());
+    world.map.nodes.retain(|name, _| (0..120).any(|nth| *name == self::name(nth)));
+    world.map.set_deal(Arc::default());
+    (world.dealer, world.relief) = Default::default();
+    (0..120).for_each(|nth| world.dealer.hear(&name(nth), true));
+    let holdings = world.dealer.tick(TICK, &world.map).unwrap();
+    world.map.set_deal(Arc::new(Deal { holdings, ..Deal::default() }));
+    (world.map.nodes, world.dealer) = (all, Dealer::default());
+    world.play(20);
+    assert_eq!(away_from_home(&world.deal(), &even), 0);
+}
+
+#[test]
 fn passing_spells_that_workers_can_carry_are_not_chased() {
     for lasts in [4, 10] {
         let mut world = World::settled([1.0; WORKERS]);
