@@ -4,6 +4,7 @@
 //! One [`Plan`] turns readings into moves, for every kind of work: the lead of a Raft group, a worker's
 //! shards and a relay's readers.
 
+mod core_time;
 mod memory;
 mod meter;
 mod plan;

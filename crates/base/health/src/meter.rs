@@ -11,6 +11,7 @@ use tokio::{
 
 use crate::{
     Reading,
+    core_time::CoreTime,
     requeue::{wait_for_a_thread, work_so_far},
     window::{ON_TIME, Window},
 };
@@ -33,7 +34,7 @@ impl Meter {
         let delay = metrics::gauge!("halyard_node_delay_seconds");
         let (busy, slow) =
             (metrics::gauge!("halyard_node_busy_ratio"), metrics::gauge!("halyard_node_slow"));
-        let mut is_idle = true;
+        let (mut is_idle, mut core) = (true, CoreTime::now());
         loop {
             let due = match is_idle {
                 true => schedule.next_multiple(IDLE_PROBE_EVERY, Instant::now().into_std()).into(),
@@ -44,6 +45,13 @@ impl Meter {
             wait_for_a_thread().await;
             let (now, worked) = (Instant::now(), work_so_far());
             if self.update(|window| window.note_probe(now - due, worked, now.into_std())) {
+                if let Some(before) = &mut core
+                    && let Some(now) = CoreTime::now()
+                    && let Some(taken) = now.share_taken_since(*before)
+                {
+                    *before = now;
+                    self.window.lock().note_core(taken);
+                }
                 let reading = self.read();
                 is_idle = reading.busy < IDLE && reading.delay.max(now - due) <= ON_TIME;
                 delay.set(reading.delay);

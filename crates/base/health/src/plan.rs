@@ -32,6 +32,8 @@ const MOST_PRESSURE: f32 = 0.95;
 /// Up to this, work goes back where it belongs even from a node that is less busy. So a slow machine
 /// that has given way stays relieved.
 const AT_EASE: f32 = 0.65;
+/// A node that works for less of the time is slow for other reasons.
+const OWN_WORK: f32 = 0.2;
 /// No node is busier than all of the time. Beyond that, this much delay stands for as much work again.
 const DELAY_OF_TWICE_THE_WORK: Duration = Duration::from_millis(200);
 /// Far apart, so that no move undoes another while all nodes are about equally late.
@@ -52,13 +54,14 @@ impl Load {
     pub fn with(self, more: i32) -> Reading {
         let units = self.units.max(1);
         let share = units.saturating_add_signed(more) as f32 / units as f32;
-        let Reading { mut delay, busy, busy_lately, held, .. } = self.reading;
+        let Reading { mut delay, busy, busy_lately, held, beside, .. } = self.reading;
         // The delay of a node that is full of work is its own queue. Any other's comes from outside, and would stay.
         if self.reading.is_full() && held < busy / 2.0 {
             delay = delay.mul_f32(share.min(1.0));
         }
-        let [busy, busy_lately] = [busy, busy_lately].map(|it| held + (it - held).max(0.0) * share);
-        Reading { delay, busy, busy_lately, ..self.reading }
+        let [busy, busy_lately] =
+            [busy, busy_lately].map(|it| held.max(beside) + (it - held).max(0.0) * share);
+        Reading { delay, busy, busy_lately, held: held.max(beside), ..self.reading }
     }
 }
 
@@ -175,9 +178,25 @@ impl Plan<'_> {
         let is_quicker = waits_much_longer(giver, taker) && taker.busy < most;
         let has_more_room = !self.is_overload
             && self.loads[from].reading.is_full()
+            && (self.planner.is_hasty || giver.is_late() || !self.leaves_more(from, to, units))
             && !taker.is_resting()
             && pressure(taker) <= (pressure(giver) - WORTH_A_MOVE).clamp(COMFORTABLE, most);
-        self.needs_relief(from) && (is_quicker || has_more_room)
+        self.needs_relief(from) && !self.is_too_much(from, units) && (is_quicker || has_more_room)
+    }
+
+    /// Whether the taker would have more units than the giver has. A reading shows too much room where time
+    /// is taken from a sleeping node, so that is a risk which only a late giver is worth.
+    fn leaves_more(&self, from: &str, to: &str, units: u32) -> bool {
+        let now = |node| self.loads[node].units as i32 + self.booked(node);
+        now(to) + units as i32 > now(from)
+    }
+
+    /// A node that is full of its own work gives at most half of it away before it is measured again. Its
+    /// queue may take a while to drain, and whoever gets the rest would be the next to be full.
+    fn is_too_much(&self, from: &str, units: u32) -> bool {
+        let (Load { reading, units: all }, given) = (self.loads[from], -self.booked(from));
+        let has_own_queue = reading.is_full() && reading.busy - reading.held >= OWN_WORK;
+        has_own_queue && given > 0 && 2 * (given as u32 + units) > all
     }
 
     /// Whether so many units may go to a node although they need not, as when they belong there. One
@@ -189,7 +208,12 @@ impl Plan<'_> {
         let is_in_step = self.booked(to) <= 0 || units < self.room(to);
         let most = holder.busy.min(holder.busy_lately).max(AT_EASE);
         let is_still_held = taker.delay > holder.delay.max(HELD);
-        taker.is_well() && !is_still_held && is_in_step && taker.busy <= most
+        // If both have been slow, it is best that neither has more than its part.
+        let is_fairer = self.booked(to) == 0
+            && holder.is_resting()
+            && !taker.is_slow()
+            && !self.leaves_more(from, to, units + 1);
+        (taker.is_well() || is_fairer) && !is_still_held && is_in_step && taker.busy <= most
     }
 
     /// Whether a node is well, and not too busy for more.

@@ -28,6 +28,8 @@ pub struct Reading {
     pub busy_lately: f32,
     /// The part of that in which it did no work, but was kept from waking.
     pub held: f32,
+    /// On a machine of one core, the share of it that goes to other things than this node's threads.
+    pub beside: f32,
     /// The longest wait of its last slow spell, for as long as it rests from that. Otherwise zero.
     pub worst: Duration,
     /// It has been slow only for a moment, and not badly. Most such bursts end by themselves.
@@ -51,6 +53,11 @@ impl Reading {
 
     pub fn is_full(&self) -> bool {
         self.busy >= FULL && self.delay >= QUEUEING
+    }
+
+    /// Its own work fills it, and not the time that is taken from it.
+    pub fn is_full_of_work(&self) -> bool {
+        self.is_full() && self.busy - self.held >= FULL
     }
 
     /// It is slow, or lately was.

@@ -52,6 +52,12 @@ impl Window {
         true
     }
 
+    /// This share of the machine's only core was taken in about the last half second.
+    pub fn note_core(&mut self, taken: f32) {
+        let beside = (taken - self.worked.mean()).max(0.0);
+        self.reading.beside += (beside - self.reading.beside) / 4.0;
+    }
+
     pub fn note_links_and_disk(&mut self, round_trip: Duration, hung_for: Duration, now: Instant) {
         self.links.push(round_trip);
         (self.reading.links, self.reading.disk) = (self.links.median(), hung_for);

@@ -40,7 +40,7 @@ use crate::{
     replica::{Phase, Replica},
     standing::{self, ANSWERS_WITHIN, Probations, UNITS_OF_A_LEAD},
     survey::Survey,
-    types::{LogId, Members, Membership, Proposal, Raft, ReplicaId},
+    types::{GroupId, LogId, Members, Membership, Proposal, Raft, ReplicaId},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -321,6 +321,11 @@ async fn possible_step(
     let (me, mut slow, mut fit) = (replica.name(), None, Vec::new());
     let loads = reports.iter().map(|(name, report)| (name.clone(), report.standing.load()));
     let mut loads = BTreeMap::from_iter(loads);
+    // The log's lead grows with its readers, so a follower's reading does not show that it would do better.
+    let own = &mut loads.get_mut(me).expect("it has its own report").reading;
+    if replica.group == GroupId::LOG && own.is_full_of_work() && own.delay < CRIPPLING {
+        own.delay = Duration::ZERO;
+    }
     let node_of = |id| members.locate(membership.get_node(&id).expect("a voter has a node"));
     loop {
         let step = {

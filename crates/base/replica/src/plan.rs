@@ -272,9 +272,28 @@ mod tests {
     }
 
     #[test]
+    fn a_full_leader_that_is_not_late_leaves_no_voter_with_more_leads_than_it_has() {
+        let successor = |leads| {
+            let loads = [load(15, 0.98, leads), load(1, 0.3, 1), load(1, 0.3, 1)];
+            successor_by(&mut Planner::default(), ALL, 0, loads)
+        };
+        assert_eq!([1, 2].map(successor), [None, Some(1)]);
+    }
+
+    #[test]
+    fn a_lead_returns_to_a_node_that_rests_if_it_has_made_its_holder_slow() {
+        let rested =
+            |Load { reading, units }| Load { reading: Reading { worst: LATE, ..reading }, units };
+        let (own, holder) = (rested(load(1, 0.15, 0)), load(10, 0.6, 2));
+        let successor =
+            |holder| successor_by(&mut Planner::default(), ALL, 1, [own, holder, load(1, 0.5, 1)]);
+        assert_eq!([holder, rested(holder)].map(successor), [None, Some(0)]);
+    }
+
+    #[test]
     fn a_full_leader_gives_way_only_to_a_voter_with_room() {
         let successor = |one, other| {
-            let loads = [load(15, 0.98, 1), load(1, one, 1), load(1, other, 1)];
+            let loads = [load(50, 0.98, 1), load(1, one, 1), load(1, other, 1)];
             successor_by(&mut Planner::default(), ALL, 0, loads)
         };
         let successors = [successor(0.55, 0.4), successor(0.4, 0.55), successor(0.7, 0.7)];
@@ -294,6 +313,13 @@ mod tests {
             )
         };
         assert_eq!([0.66, 0.85].map(successor), [None, Some(0)]);
+    }
+
+    #[test]
+    fn a_node_that_two_leads_make_late_gives_away_only_one() {
+        let (mut planner, loads) =
+            (Planner::default(), [load(150, 1.0, 2), load(1, 0.2, 1), load(1, 0.2, 1)]);
+        assert_eq!([(); 2].map(|()| successor_by(&mut planner, ALL, 0, loads)), [Some(1), None]);
     }
 
     #[test]

@@ -23,6 +23,10 @@ const FULL_PERIOD: Duration = Duration::from_millis(20);
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(32);
 /// Fewer than so many have a shorter period.
 const MANY_NODES: f32 = 20.0;
+/// So many have beats whatever the writers. Imports and first syncs count as none, and without beats
+/// they keep a small machine that leads the log full with its twenty peers.
+const LARGE_NODES: usize = 150;
+const LEAST_PERIOD_OF_LARGE: Duration = Duration::from_millis(14);
 /// The workers' shares of time busy, between which the full period is stretched to the longest.
 const AT_EASE: f32 = 0.5;
 const NEARLY_FULL: f32 = 0.8;
@@ -84,7 +88,9 @@ impl Load {
         let share = ((self.rate - quiet) / (FULL_RATE - quiet)).clamp(0.0, 1.0);
         let strain = ((workers_busy - AT_EASE) / (NEARLY_FULL - AT_EASE)).clamp(0.0, 1.0);
         let [full, longest] = [FULL_PERIOD, LONGEST_PERIOD].map(|it| it.div_duration_f32(STEP));
+        let least = if nodes >= LARGE_NODES { LEAST_PERIOD_OF_LARGE } else { Duration::ZERO };
         let steps = (share * peers).sqrt() * (full + strain * (longest - full));
+        let steps = steps.max(least.div_duration_f32(STEP));
         if (steps - self.steps as f32).abs() > 0.9 {
             self.steps = steps.round() as u32;
         }
@@ -122,6 +128,11 @@ mod tests {
         let spells = [(100_000, 900, 0.1), (100_000, 9000, 0.3), (100_000, 9000, 0.9)];
         let expected = [[0, 0, 0], [0, 12, 20], [12, 20, 32]];
         assert_eq!([1, 8, 20].map(|nodes| periods(nodes, spells)), expected);
+    }
+
+    #[test]
+    fn a_large_cluster_always_has_beats() {
+        assert_eq!(periods(220, [(1, 10, 0.1), (100_000, 9000, 0.3), (1, 10, 0.1)]), [14, 20, 14]);
     }
 
     #[test]

@@ -87,6 +87,7 @@ const AT_EASE: Reading = Reading {
     held: 0.0,
     worst: Duration::ZERO,
     is_passing: false,
+    beside: 0.0,
 };
 const FULL: Reading = Reading {
     delay: Duration::from_millis(15),

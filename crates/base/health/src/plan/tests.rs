@@ -158,6 +158,18 @@ fn slow_links_give_way_to_starved_processors_and_not_the_other_way_round() {
     assert!(!plan.relieves("a", "far", 2) && !plan.may_return("a", "far", 2));
 }
 
+#[test]
+fn what_else_runs_on_a_nodes_only_core_leaves_it_less_room() {
+    let full = Reading { delay: MS * 100, busy: 1.0, ..Reading::default() };
+    let takes = |beside| {
+        let taker = Reading { busy: 0.55, beside, ..Reading::default() };
+        let loads =
+            [("a", full), ("b", taker)].map(|(name, reading)| (name, Load { reading, units: 7 }));
+        Planner::default().plan(loads, Instant::now()).relieves("a", "b", 4)
+    };
+    assert_eq!([0.0, 0.2].map(takes), [true, false]);
+}
+
 proptest::proptest! {
     #[test]
     fn work_comes_to_rest_on_any_machines_that_can_carry_it(
