@@ -209,6 +209,8 @@ pub async fn keep_archived(cluster: &Cluster, feed: &Feed, peers: &Peers, key_fi
     cluster.network().spawn(async move {
         let mut is_waited_for = Some(is_waited_for);
         loop {
+            // Or every worker of a cluster that starts would keep calling the archive's three stores.
+            drop(tail.wait_for(|tail| !tail.frontier.is_provisional()).await);
             let epoch = tail.borrow().frontier.epoch;
             while archive_all(&archive, &peers, &file).await.is_err() {
                 sleep(RETRY_PAUSE).await;

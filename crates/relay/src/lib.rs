@@ -6,12 +6,13 @@
 
 mod packed_bodies;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use halyard_cluster::{
-    Cluster, Feed,
+    Batcher, Cluster, Feed,
     calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat, MapNews},
     frontiers::RenewFrontier,
+    outlet::GetActing,
     shards,
 };
 use halyard_model::{Result, Role};
@@ -19,6 +20,9 @@ use halyard_protocol::Declined;
 use halyard_wire::Message;
 
 use crate::packed_bodies::PackedBodies;
+
+/// Between its own calls, however many readers ask whether the cluster acts as the server.
+const ACTING_GATHERS: Duration = Duration::from_millis(100);
 
 /// Starts relaying on the cluster's network. On a node of the log this does nothing, because the
 /// log serves the same calls there.
@@ -54,6 +58,16 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     });
     pass_up(cluster, async |cluster, report| cluster.pass_on_warmth(report).await);
     pass_up(cluster, async |cluster, asked| cluster.limit_licence(asked).await);
+    let asking = cluster.clone();
+    let ask = move |_| {
+        let cluster = asking.clone();
+        async move { cluster.acting_through_relays().await }
+    };
+    let acting = Arc::new(Batcher::spaced(cluster.network(), usize::MAX, |_| ACTING_GATHERS, ask));
+    pass_up(cluster, move |_, GetActing| {
+        let acting = acting.clone();
+        async move { acting.submit(()).await }
+    });
     let maps = cluster.watch_map();
     shards::answer_format_6(cluster.network(), move || maps.borrow().clone());
 

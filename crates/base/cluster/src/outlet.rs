@@ -86,7 +86,7 @@ impl Cluster {
             let known = &cluster.outlet().0;
             loop {
                 // The last word holds while the log has no other.
-                if let Ok(new) = cluster.acting().await
+                if let Ok(new) = cluster.acting_through_relays().await
                     && new != Acting::Undecided
                     && new != *known.borrow()
                 {
@@ -108,6 +108,15 @@ impl Cluster {
     /// Asks the log's leader.
     pub async fn acting(&self) -> Result<Acting> {
         self.links().ask_log_leader(GetActing).await
+    }
+
+    /// Every worker keeps asking, ten times a second while the cluster starts. A relay of format 6
+    /// does not pass it on.
+    pub async fn acting_through_relays(&self) -> Result<Acting> {
+        match self.format() >= halyard_model::Format(7) {
+            true => self.links().ask_log(GetActing).await,
+            false => self.acting().await,
+        }
     }
 
     /// Returns once a majority of the log's nodes has it.

@@ -210,12 +210,13 @@ impl Backend for Live {
 
     async fn borrow_roster_of_warm_worker(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
         let map = self.cluster.map();
-        let holdings = map.deal()?.holdings.iter();
-        let warm =
-            holdings.filter(|(name, it)| *name != self.cluster.name() && !it.warm().is_empty());
-        let live = warm.filter_map(|(name, _)| map.nodes.get(name).filter(|node| node.live));
-        let lender = live.choose(&mut rand::rng())?;
-        self.cluster.network().call(&lender.address, wanted).await.ok()?
+        let holdings = &map.deal()?.holdings;
+        let is_warm = |name: &str| holdings.get(name).is_some_and(|it| !it.warm().is_empty());
+        self.cluster
+            .network()
+            .call(&self.cluster.another_worker_that(is_warm)?, wanted)
+            .await
+            .ok()?
     }
 
     async fn roster_from_log(&self, wanted: ReadRoster) -> Option<Arc<Roster>> {

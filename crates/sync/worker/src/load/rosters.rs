@@ -11,9 +11,9 @@ use futures::{
     stream,
 };
 use halyard_answer::Few;
-use halyard_model::{CommitNo, Error, Frontier, Hint, PartitionId, Result, Roster};
+use halyard_model::{CommitNo, Error, Frontier, Hint, PartitionId, Result, Role, Roster};
 use halyard_protocol::history::ReadRoster;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use ruma::UserId;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -25,6 +25,9 @@ use crate::{
 };
 
 const FETCHES_AT_ONCE: usize = 16;
+/// Many workers each make fewer, since they may all start together.
+const FETCHES_OF_ALL: usize = 512;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 const NARROW_AFTER: Duration = Duration::from_secs(5);
 const RENEW_EVERY: Duration = Duration::from_secs(2);
 /// One may have just died.
@@ -36,12 +39,23 @@ const INHERIT_AFTER: Duration = Duration::from_secs(3);
 
 /// Fetches what the directory's rosters lack, until they are whole or it has been replaced.
 pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
-    let (since, missing) = {
+    let (since, mut missing) = {
         let rosters = &shared.directory.read().rosters;
         (rosters.since.clone(), rosters.missing.clone())
     };
+    // After a start of all, the reign is provisional until the partitions have leaders. Workers that looked
+    // for those meanwhile would take the time that the stores need to elect them.
+    while shared.backend.is_provisional()
+        && Arc::ptr_eq(&shared.directory.read().rosters.since, &since)
+    {
+        sleep(LOOK_EVERY).await;
+    }
+    // Nor must they all ask the same few stores first.
+    missing.shuffle(&mut rand::rng());
+    let workers = since.map.nodes.values().filter(|node| node.serves(Role::Sync)).count();
+    let at_once = (FETCHES_OF_ALL / workers.max(1)).clamp(FETCHES_AT_ONCE / 4, FETCHES_AT_ONCE);
     let fetch = |partition| fetch(&shared, &since, partition);
-    stream::iter(missing).for_each_concurrent(FETCHES_AT_ONCE, fetch).await;
+    stream::iter(missing).for_each_concurrent(at_once, fetch).await;
     shared.rosters_fetched.notify_waiters();
     renew_rosters(shared).await;
 }
