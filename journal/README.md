@@ -15,6 +15,8 @@ became of each decision.
 | [Devices first, after a restart](devices-first-after-a-restart.md) | Messages wait while a crowd of returning devices is loaded, and quiet rooms' counts are packed | Stands |
 | [Acknowledgements travel in the feed](acknowledgements-in-the-feed.md) | Every worker hears what to-device messages a store has deleted, and nothing is gathered | Stands |
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
+| [A move has a price](a-move-has-a-price.md) | Shards and leads move only for slowness that lasts, at the pace of their takers, and shards go home | Stands. It misses its goal |
+| [Patience that adapts](patience-that-adapts.md) | We time elections ourselves, and wait longer while a whole group is slow | Stands |
 | [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, and starting nodes ask few others | Stands. It has not run on many machines |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |

@@ -85,6 +85,5 @@ and writes wait for those after a handover. The lead now returns only to one tha
 
 ## Left
 
-- **Machines whose every answer takes over 350 ms still elect nobody.** `openraft` takes no write while its lease has run out, and that lease is the election timeout, fixed when Raft starts.
-  The remedies are to restart Raft with a longer one, or to give it a long one and end leases and time all campaigns ourselves. Neither was tried.
+- This rule took moves to be free, and [they are not](a-move-has-a-price.md). Starved machines now [elect a leader](patience-that-adapts.md).
 - **A failover on slow disks** and **a transaction that fetches parents over slow links** wait for steps in series, which no move shortens.
