@@ -109,7 +109,15 @@ pub async fn serve(
         None => true,
         Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
     };
-    let (rows, mut unsettled) = (Rows::new(server.ctx.cluster.network().resources()), 0);
+    let network = server.ctx.cluster.network();
+    let waits = metrics::histogram!("halyard_sync_answers_wait_seconds");
+    let meter = network.meter().clone();
+    // A full worker's threads stay prompt, so only this wait shows that it needs relief.
+    let note_wait = move |wait| {
+        waits.record(wait);
+        meter.note_wait(wait);
+    };
+    let (rows, mut unsettled) = (Rows::new(network.resources(), note_wait), 0);
     let (worker, open) = (server.ctx.worker.clone(), connections.clone());
     let checks = Tally::new(&Method::GET, "/health");
     let door = Door {

@@ -85,7 +85,7 @@ pub struct Row<T> {
 pub struct Rows<T> {
     runtime: Handle,
     resources: Resources,
-    waits: metrics::Histogram,
+    note_wait: Box<dyn Fn(Duration) + Send + Sync>,
     listed: Mutex<Listed<T>>,
 }
 
@@ -101,11 +101,15 @@ struct Listed<T> {
 }
 
 impl<T: Visited> Rows<T> {
-    pub fn new(resources: Resources) -> Arc<Self> {
+    /// `note_wait` is told how long polls wait, whenever a pass has left some.
+    pub fn new(
+        resources: Resources,
+        note_wait: impl Fn(Duration) + Send + Sync + 'static,
+    ) -> Arc<Self> {
         let (lists, answered) = Default::default();
         let listed = Mutex::new(Listed { lists, held_since: Instant::now(), answered, loops: 0 });
-        let waits = metrics::histogram!("halyard_sync_answers_wait_seconds");
-        Arc::new(Self { runtime: Handle::current(), resources, waits, listed })
+        let note_wait = Box::new(note_wait);
+        Arc::new(Self { runtime: Handle::current(), resources, note_wait, listed })
     }
 
     pub fn add(self: &Arc<Self>, content: T) {
@@ -152,7 +156,7 @@ impl<T: Visited> Rows<T> {
             // Visits start tasks. If the loop outran those, a crowd's would pile up in front of the feed.
             wait_for_a_thread().await;
             if let Some(wait) = wait.filter(|_| answers > 0) {
-                self.waits.record(wait);
+                (self.note_wait)(wait);
                 self.listed.lock().answered.note(answers as u32, began.elapsed());
             }
         }
@@ -309,7 +313,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_request_waits_for_a_crowds_answers_but_not_for_long() {
         const CROWD: usize = 10 * MOST_RESPONSES;
-        let (rows, visits) = (Rows::new(Resources::default()), Visits::default());
+        let (rows, visits) = (Rows::new(Resources::default(), drop), Visits::default());
         for number in 0..=CROWD {
             let awaits = if number == 0 { Awaits::NextPoll } else { Awaits::News };
             rows.add(Probe { number, awaits, visits: visits.clone(), ..Probe::default() });
@@ -327,7 +331,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn other_requests_pass_a_crowds_answers_but_never_stop_them() {
         const CROWD: usize = 4 * MOST_RESPONSES;
-        let (rows, visits) = (Rows::new(Resources::default()), Visits::default());
+        let (rows, visits) = (Rows::new(Resources::default(), drop), Visits::default());
         for number in 0..2 * CROWD {
             let awaits = if number < CROWD { Awaits::News } else { Awaits::Request };
             rows.add(Probe { number, awaits, visits: visits.clone(), ..Probe::default() });
@@ -341,7 +345,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn what_a_task_has_made_is_sent_before_a_flood_of_requests_is_read() {
         const FLOOD: usize = 10 * MOST_RESPONSES;
-        let (rows, visits) = (Rows::new(Resources::default()), Visits::default());
+        let (rows, visits) = (Rows::new(Resources::default(), drop), Visits::default());
         let probe = |number| Probe { number, visits: visits.clone(), ..Probe::default() };
         (1..=FLOOD).for_each(|number| rows.add(probe(number)));
         let (state, awaits, content) = Default::default();
@@ -381,7 +385,7 @@ mod tests {
         }
 
         const CROWD: usize = 100 * MOST_RESPONSES;
-        let (rows, counts) = (Rows::new(Resources::default()), Arc::new(Mutex::new([0; 3])));
+        let (rows, counts) = (Rows::new(Resources::default(), drop), Arc::new(Mutex::new([0; 3])));
         let crowd = Vec::from_iter((0..CROWD).map(|_| Starter(counts.clone())));
         tokio::spawn(async move { crowd.into_iter().for_each(|it| rows.add(it)) });
         while counts.lock()[1] < CROWD {
@@ -393,7 +397,7 @@ mod tests {
 
     #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
     async fn no_wake_up_is_lost_whenever_it_comes() {
-        let rows = Rows::new(Resources::default());
+        let rows = Rows::new(Resources::default(), drop);
         let tell = |_| {
             let probe = Probe::default();
             let (visits, numbers) = (probe.visits.clone(), probe.told_and_seen.clone());

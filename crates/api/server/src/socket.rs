@@ -446,7 +446,7 @@ mod tests {
         let pickup = Pickup::new().unwrap();
         let (picking, next) = (pickup.clone(), || Some(Instant::now() + Duration::from_millis(1)));
         tokio::spawn(async move { picking.run(next).await });
-        let rows = Rows::new(Default::default());
+        let rows = Rows::new(Default::default(), drop);
         let clients = (0..50).map(|number| come_and_go(number, pickup.clone(), rows.clone()));
         JoinSet::from_iter(clients).join_all().await;
     }
