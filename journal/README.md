@@ -215,7 +215,8 @@ became of each decision.
 | [Sign-on without state](sign-on-without-state.md) | Tokens, clients and pages are sealed, so a refresh changes no session | Stands |
 | [A provider's refusal](a-providers-refusal.md) | A refusal counts if it names the token or outlasts another's renewal, and `offline_access` must be set | Stands |
 | [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | **Replaced** by [one queue](one-queue-by-own-delay.md) |
-| [One queue, by the node's own delay](one-queue-by-own-delay.md) | Work starts at the rate that keeps a node's line short, and classes share it | Stands. Its goals for an overload have not been shown |
+| [One queue, by the node's own delay](one-queue-by-own-delay.md) | Work starts at the rate that keeps a node's line short, and classes share it | **In part.** The classes stand, and [rounds](work-in-rounds.md) replaced the rate |
+| [Why uneven machines collapsed, and a queue that works in rounds](work-in-rounds.md) | A quota starts in each pass through the ready work, so nothing waits on an idle node | Stands |
 | [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
 | [Takedowns without a read](takedowns-without-a-read.md) | A suspended account has no pass, and redacting scans instead of keeping an index | Stands |
 | [What the quotas drop](what-the-quotas-drop.md) | What can be lost after a 200, and the prices of keeping it |
