@@ -5,6 +5,7 @@
 //! truncated or refused by common clients.
 
 use std::{
+    cell::RefCell,
     io::Write,
     sync::{Arc, OnceLock},
 };
@@ -49,23 +50,42 @@ impl Block {
 
     pub fn deflated(&self) -> &(Bytes, u32) {
         self.deflated
-            .get_or_init(|| (deflate(&self.text, Compression::new(4)), crc32fast::hash(&self.text)))
+            .get_or_init(|| (deflate(&self.text, Effort::ForMany), crc32fast::hash(&self.text)))
     }
 }
 
 /// A response's own text as deflate blocks.
 fn pack(text: &[u8]) -> Bytes {
     if text.len() >= WORTH_DEFLATING {
-        return deflate(text, Compression::fast());
+        return deflate(text, Effort::ForOne);
     }
     let length = text.len() as u16;
     [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), text].concat().into()
 }
 
-fn deflate(text: &[u8], level: Compression) -> Bytes {
-    let mut encoder = DeflateEncoder::new(Vec::new(), level);
-    encoder.write_all(text).and_then(|()| encoder.flush()).expect("memory takes every write");
-    Bytes::copy_from_slice(encoder.get_ref())
+#[derive(Clone, Copy)]
+enum Effort {
+    ForOne,
+    ForMany,
+}
+
+fn deflate(text: &[u8], effort: Effort) -> Bytes {
+    thread_local! {
+        /// By effort. A new one takes hundreds of kilobytes, which often come as fresh pages from the kernel.
+        static ENCODERS: RefCell<[Option<DeflateEncoder<Vec<u8>>>; 2]> = RefCell::default();
+    }
+    let level = match effort {
+        Effort::ForOne => Compression::fast(),
+        Effort::ForMany => Compression::new(4),
+    };
+    ENCODERS.with_borrow_mut(|all| {
+        let encoder =
+            all[effort as usize].get_or_insert_with(|| DeflateEncoder::new(Vec::new(), level));
+        encoder.write_all(text).and_then(|()| encoder.flush()).expect("memory takes every write");
+        let blocks = Bytes::copy_from_slice(encoder.get_ref());
+        encoder.reset(Vec::new()).expect("memory takes every write");
+        blocks
+    })
 }
 
 pub(crate) struct Writer {
@@ -166,5 +186,27 @@ impl Writer {
             pieces.push([&LAST_EMPTY_BLOCK[..], &crc, &length].concat().into());
         }
         Body { pieces, gzip, gaps: None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use flate2::read::DeflateDecoder;
+
+    use super::*;
+
+    #[test]
+    fn a_block_stands_alone_whatever_its_thread_has_deflated_before() {
+        for effort in [Effort::ForOne, Effort::ForMany].repeat(2) {
+            for count in [100_000, 3, 4000, 4000] {
+                let text = String::from_iter((0..count).map(|nth| format!("secret {nth} ")));
+                let stream = [&deflate(text.as_bytes(), effort)[..], &LAST_EMPTY_BLOCK].concat();
+                let mut plain = String::new();
+                DeflateDecoder::new(&stream[..]).read_to_string(&mut plain).unwrap();
+                assert!(plain == text);
+            }
+        }
     }
 }
