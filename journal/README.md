@@ -147,6 +147,7 @@ became of each decision.
 | [A short way to answer](a-short-way-to-answer.md) | A device that keeps up is answered from what is already rendered | Stands |
 | [One thread for a short burst](one-thread-for-a-short-burst.md) | Other threads are woken only for over 4 ms of work | Stands |
 | [A burst in one loop](a-burst-in-one-loop.md) | A parked poll is a row, and typing waits a second for each user | Stands |
+| [A worker's cost by the beat](a-workers-cost-by-the-beat.md) | A full beat at less load, and signals, pushes and transactions that gather. Ten changes timed in one play | Stands |
 | [Picking up requests, and sending in batches](pickups-and-batches.md) | A busy worker reads requests twice a beat, and sends a burst with one call | Stands |
 | [What a returning device costs](a-returning-device.md) | A returning device's quiet rooms are counted later | Stands |
 | [A worker under a crowd](a-worker-under-a-crowd.md) | Health checks come first, and nobody is loaded in vain | Stands |
