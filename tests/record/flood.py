@@ -1,0 +1,30 @@
+"""Sends messages as fast as a cluster answers, and prints a record of them. It reads its orders from stdin, as JSON."""
+
+import asyncio
+import json
+import sys
+import time
+from itertools import count
+
+from promises.client import API, open_session, request
+
+from stage import Recorder
+
+
+async def flood(url: str, seconds: float, at_once: int, tokens: dict[str, str]) -> None:
+    """Each message is tried once. `tokens` has one for each room."""
+    recorder, numbers, end = Recorder(sys.stdout), count(int(time.time() * 1e5)), time.time() + seconds
+
+    async def send(room: str, token: str) -> None:
+        while (began := time.time()) < end:
+            n = next(numbers)
+            reply = await request(session, "PUT", f"{url}{API}/rooms/{room}/send/m.room.message/{n}", token, {"n": n, "body": "flood"}, 30)
+            recorder.note("flood", began=began, room=room, n=n, status=reply.status, answer=reply.body)
+            await asyncio.sleep(0.2 * (reply.status != 200))
+
+    async with open_session() as session:
+        await asyncio.gather(*(send(room, token) for room, token in tokens.items() for _ in range(at_once)))
+
+
+if __name__ == "__main__":
+    asyncio.run(flood(**json.load(sys.stdin)))

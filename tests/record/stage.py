@@ -1,0 +1,157 @@
+"""The cluster in three zones behind HAProxy, and the servers outside it: a homeserver, a push gateway and a mail server."""
+
+import asyncio
+import json
+import re
+import shutil
+import subprocess
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from email import message_from_bytes, policy
+from pathlib import Path
+from typing import Any, TextIO
+
+import rig
+from aiohttp import ClientSession, ClientTimeout, web
+from forkcheck import pdu
+from promises.peer import Peer, listening
+from rigs.launch import Cluster, Process, binary, next_address
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+COUNTS = {"log": 3, "store": 4, "relay": 2, "sync": 4}
+GATEWAY = "push.test"
+
+
+class Recorder:
+    def __init__(self, file: TextIO) -> None:
+        self.file = file
+
+    def note(self, tag: str, **fields: Any) -> None:
+        now = time.time()
+        self.file.write(json.dumps({"tag": tag, "began": now, "ended": now} | fields) + "\n")
+
+
+@dataclass(eq=False)
+class ZonedNode(rig.ProxiedNode):
+    zone: str = ""
+    # Each node has its own release, and keeps it through restarts.
+    program: str = ""
+
+    def start(self, **environment: str) -> Process:
+        usual, self.cluster.program = self.cluster.program, self.program or self.cluster.program
+        self.program = self.cluster.program
+        process = super().start(**environment)
+        self.cluster.program = usual
+        return process
+
+    def entry(self) -> str:
+        return f'{super().entry()}zone = "{self.zone}"\n'
+
+
+@dataclass
+class FarServer(Peer):
+    recorder: Recorder | None = None
+    is_down: bool = False
+
+    async def receive(self, request: web.Request) -> web.Response:
+        body = await request.json()
+        if self.is_down:
+            return web.json_response({"errcode": "M_UNKNOWN"}, status=503)
+        events = [{"event_id": pdu.event_id(it, 11), "room_id": it["room_id"]} for it in body.get("pdus", [])]
+        self.recorder.note("transaction", id=request.match_info["transaction"], pdus=events, edus=body.get("edus", []))
+        return web.json_response({"pdus": {}})
+
+
+@dataclass
+class Stage:
+    cluster: Cluster
+    links: rig.Links
+    peer: FarServer
+    recorder: Recorder
+    balancer: str = field(default_factory=next_address)
+    smtp: str = field(default_factory=next_address)
+    # The links in the mails that have come.
+    mailed: list[str] = field(default_factory=list)
+    # Whether the features of the newest format are on.
+    has_features: bool = False
+
+    @property
+    def url(self) -> str:
+        return f"http://{self.balancer}"
+
+    def plan(self, with_features: bool) -> None:
+        cluster = self.cluster
+        text = f'server_name = "{cluster.name}"\npartitions = 4\n[media]\nfolder = "{cluster.folder}/media"\n[federation.peers]\n'
+        text += "".join(f'"{name}" = "{url}"\n' for name, url in cluster.peers.items())
+        text += f'[clients]\nopen_registration = true\nrate_limits = false\npublic_url = "{self.url}"\n'
+        if with_features:
+            text += 'presence = true\n[email]\nfrom = "chat@example.org"\nhost = "127.0.0.1"\nsecurity = "none"\n'
+            text += f"port = {self.smtp.split(':')[1]}\n"
+        cluster.plan(text)
+        cluster.hand_out()
+
+    def start_proxies(self) -> None:
+        cluster, folder = self.cluster, self.cluster.folder
+        subprocess.run(["cc", "-O2", "-w", "-pthread", Path(rig.__file__).with_name("links.c"), "-o", folder / "links"], check=True)
+        pairs = [f"{node.address.split(':')[1]}:{node.listen.split(':')[1]}" for node in cluster.nodes.values()]
+        Process(cluster.cleanup, [folder / "links", self.links.path, *pairs], folder / "links.log")
+        text = re.sub(r"(?m)^ +server sync-.*\n", "", (DEPLOY / "haproxy.cfg").read_text())
+        text += "".join(f"    server {node.name} {node.client_listen}\n" for node in cluster.with_role("sync"))
+        (folder / "haproxy.cfg").write_text(text)
+        shutil.copy(DEPLOY / "haproxy-shards.lua", folder)
+        command = ["haproxy", "-n", "8000", "-f", folder / "haproxy.cfg"]
+        Process(cluster.cleanup, command, folder / "haproxy.log", HALYARD_LISTEN=self.balancer)
+
+    async def take_push(self, request: web.Request) -> web.Response:
+        body = await request.json()
+        if self.peer.is_down:
+            return web.json_response({}, status=503)
+        self.recorder.note("push", **body["notification"])
+        return web.json_response({"rejected": []})
+
+    async def take_mail(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with suppress(OSError, asyncio.IncompleteReadError, asyncio.CancelledError):
+            writer.write(b"220 ready\r\n")
+            while (line := await reader.readline()) and not line.startswith(b"QUIT"):
+                if line.startswith(b"DATA"):
+                    writer.write(b"354 go on\r\n")
+                    mail = message_from_bytes(await reader.readuntil(b"\r\n.\r\n"), policy=policy.default)
+                    self.mailed += re.findall(r"https?://\S+", mail.get_content())
+                writer.write(b"250 ok\r\n")
+            writer.write(b"221 bye\r\n")
+        writer.close()
+
+
+@asynccontextmanager
+async def staged(folder: Path, recorder: Recorder, previous: str | None) -> AsyncIterator[Stage]:
+    """The nodes start from the binary `previous`, if there is one."""
+    far, gateway = next_address(), next_address()
+    cluster = Cluster(folder, peers={far: f"http://{far}", GATEWAY: f"http://{gateway}"}, program=previous or binary())
+    links = rig.Links(folder)
+    for role, many in COUNTS.items():
+        for n in range(many):
+            cluster.add(
+                ZonedNode(f"{role}-{n + 1}", [role], listen=next_address(), rank=len(cluster.nodes), links=links, zone="abc"[n % 3])
+            )
+    (folder / "media/files").mkdir(parents=True)
+    async with ClientSession(timeout=ClientTimeout(total=5)) as session:
+        peer = FarServer(session, far, cluster.urls[0], cluster.name, 11, recorder=recorder)
+        stage = Stage(cluster, links, peer, recorder, has_features=not previous)
+        app = web.Application()
+        app.router.add_post("/_matrix/push/v1/notify", stage.take_push)
+        await (runner := web.AppRunner(app, shutdown_timeout=1)).setup()
+        await web.TCPSite(runner, "127.0.0.1", int(gateway.split(":")[1])).start()
+        with cluster.cleanup:
+            try:
+                async with listening(peer), await asyncio.start_server(stage.take_mail, *stage.smtp.split(":")):
+                    stage.plan(stage.has_features)
+                    stage.start_proxies()
+                    cluster.start()
+                    await cluster.in_order()
+                    await cluster.listening()
+                    yield stage
+            finally:
+                cluster.kill()
+                await runner.cleanup()
