@@ -149,7 +149,7 @@ async def staged(folder: Path, recorder: Recorder, previous: str | None) -> Asyn
                     stage.plan(stage.has_features)
                     stage.start_proxies()
                     cluster.start()
-                    await cluster.in_order()
+                    assert "COULD BE LOST" in await cluster.in_order(), "the nodes have no zones"
                     await cluster.listening()
                     yield stage
             finally:

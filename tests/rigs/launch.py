@@ -260,7 +260,7 @@ class Cluster:
             settings += f"rate_limits = {json.dumps(self.rate_limits)}\n[federation.peers]\n"
             settings += "".join(f'"{peer}" = "{url}"\n' for peer, url in self.peers.items())
         self.folder.mkdir(parents=True, exist_ok=True)
-        self._write_plan("\n".join([settings, *map(Node.entry, self.nodes.values())]))
+        self._write_plan("\n".join([settings, *(it.entry() for it in self.nodes.values())]))
 
     def change_plan(self, edit: Callable[[str], str]) -> None:
         """Hands out the new files too. The nodes read them when they start."""
