@@ -6,8 +6,9 @@ from collections import Counter, defaultdict
 from reading import Json, Record, Verdict
 from views import judge_views, parse
 
-# The faults through which the manual promises its time bounds, and those of them that are a leader's death.
+# The faults through which the time bounds must hold, and those of them that are a leader's death.
 TIMED = "calm", "kill_sync", "kill_log_leader", "kill_store_leader", "pause_leader", "kill_relay", "rolling_restart"
+TIMED += "kill_zone", "pause_zone", "cut_zone"
 DEATHS = "kill_log_leader", "kill_store_leader"
 
 
@@ -77,8 +78,8 @@ def judge_logouts(record: Record, verdict: Verdict) -> None:
         ended, is_served = ends.get(line["device"], math.inf), line["status"] == 200
         if ended < line["began"] and record.survives(ended, record.era_at(line["ended"])):
             verdict.require("Credentials: a token is refused everywhere once its end is acknowledged", not is_served, line, line["request"])
-        elif "timeout=9000" in line["request"][1] and line["began"] + 8 < line["ended"] and ended + 5 < line["ended"]:
-            verdict.require("Credentials: a logout ends a waiting sync", not is_served, line)
+        elif "timeout=9000" in line["request"][1]:
+            verdict.require("Credentials: a logout ends a waiting sync", not is_served or line["ended"] < ended + 5, line)
     for line in record.by_tag["prying"]:
         verdict.require("Private: a stranger sees no presence, and a mailed link works once", line["status"] != 200, line, line["request"])
     verdict.remarks.append(f"password resets: {dict(Counter(it['status'] for it in record.by_tag['reset']))}")
@@ -201,6 +202,11 @@ def judge_times(record: Record, verdict: Verdict, is_timed: bool) -> None:
         verdict.remarks.append(
             f"{fault['name']}: slowest delivery {delivery:.2f} s, slowest write {write:.2f} s, {len(failed)} syncs failed"
         )
+        if flood := sorted(it["ended"] - it["began"] for it in record.by_tag["flood"] if fault["began"] < it["began"] < fault["ended"]):
+            median, p99 = flood[len(flood) // 2], flood[len(flood) * 99 // 100]
+            verdict.remarks.append(f"{fault['name']}: {len(flood)} flooded messages, answered in {median:.2f} s, and 99% in {p99:.2f} s")
+            if is_timed:
+                verdict.require("Fair: excess load is refused, and does not wait over 5 s", p99 <= 5, fault, p99)
         if is_timed and fault["name"] in TIMED:
             verdict.require("Prompt and Takeover: a message arrives within 2 s", delivery <= 2, late, delivery)
         if is_timed and fault["name"] in DEATHS:

@@ -136,6 +136,7 @@ class Load:
         if len(said := self.said[room := self.world.dice.choice(list(self.world.steady))]) > 3:
             path = f"/rooms/{escape(room)}/redact/{escape(target := said[0][0])}/r{n}"
             await self.world.insist("write", self.world.users[0], "PUT", path, {}, True, stream=["redaction", room], n=n, target=target)
+            await self.look_for(self.world.users[0], room, *said[0])
 
     async def overwrite(self, device: Device, stream: list[str], path: str, body_of: Callable[[int], Json], _: int) -> None:
         """Abandons a value at its first failure, and goes on with the next until one is acknowledged."""
@@ -271,10 +272,13 @@ class Load:
 
     async def search(self, _: int) -> None:
         world, room = self.world, self.world.dice.choice([*self.world.steady, self.world.private])
-        if world.stage.has_features and self.said[room]:
-            target, word = self.said[room][world.dice.choice([0, -1])]
+        if self.said[room]:
+            await self.look_for(world.dice.choice(world.users), room, *self.said[room][world.dice.choice([0, -1])])
+
+    async def look_for(self, device: Device, room: str, target: str, word: str) -> None:
+        if self.world.stage.has_features:
             body = {"search_categories": {"room_events": {"search_term": word}}}
-            await world.call("search", world.dice.choice(world.users), "POST", "/search", body, room=room, target=target)
+            await self.world.call("search", device, "POST", "/search", body, room=room, target=target)
 
     async def upload(self, n: int) -> None:
         """Two uploads race for one reserved address."""
