@@ -24,11 +24,62 @@ resync passed if the device's first sync had begun while the cluster was still s
 
 ## The promises
 
-RESULTS
+These verdicts are for a plain release build of `681b52eb`. Every play ran twice with different seeds, on a machine that was also
+building. The first run of each had no zones, by the mistake [below](#the-recorders-own-mistakes).
+
+| Promise | What the rules require | Verdict |
+|---|---|---|
+| Durable | Each acknowledged message and accepted remote event is in the history. A timeline skips and repeats nothing unless it is `limited`, and paging then gives exactly the gap | Kept |
+| Once | A retry gets the same event, and a write that got 429 has no effect. A one-time key is given once. To-device messages come once and in order, and not again for an older token | Kept, but for the last before a finalize |
+| Never late | State and account data never go back to an abandoned value. The last acknowledged join, leave or end of typing holds | Kept |
+| Exact | Every view has the server's state and section for each room, forked ones too, and a forked room's members at its token. A new member of an encrypted room is in `device_lists`. Unread counts equal a count of the history, with muted rooms | Kept |
+| Fresh | A sync has every message, redaction, state, account data, receipt, to-device message and change of keys that was acknowledged before it began | Kept |
+| Monotonic | A token's position never falls, and only lost history causes a full resync | Kept |
+| Ordered | Timelines have the history's order, and no event precedes one that it cites | Kept |
+| Private | No timeline, push or search has a message from a time when its user was out. Redacted text stays away. To-device messages, presence and transactions reach only those whom they concern | Kept |
+| Fair | A flood's admitted messages are stored once, and its refused ones not at all. Others are served meanwhile. The excess is refused at once | **The last is broken** |
+| Prompt, Takeover | Behind HAProxy, a message arrives within 2 s of its acknowledgement | Kept: [times](#times) |
+| Writes resume | Within 1 s of a leader's death | Kept |
+| Keeps polls | A rolling restart fails no sync behind HAProxy | Kept |
+| Recovers | The status is in order after each fault, no node crashes, and no valid request gets an error other than a refusal | Kept |
+| Restore, Forced recovery | Every earlier token gets a full resync, and no key is given again. A restore keeps what came before its backup, and drops what came after. Forcing loses nothing, also under sync nodes that run on | Kept |
+| `no-disk-went-back` | The cluster serves without the store, with no loss and no full resync | Kept |
+| Credentials | After a logout, a deleted device or a reset of the password, no node takes the token, and a waiting sync ends. A mailed link works once | Kept |
+| Push | Each notification arrives, first in its room's order | Kept |
+| Federation | Each event and to-device message is sent, in order | Kept |
+| Search | An acknowledged message is found, nothing hidden, encrypted or redacted is, and `count` is exact | Kept |
+| Presence | A node's failure sends nobody offline, and all end with everyone's last status message | Kept |
+| `/notifications` | The highlights are exactly the mentions in the history | Kept |
+| Dehydrated devices | The device holds each message once | Kept |
+| Uploads in two steps | Of two racing uploads one wins, and it is what is downloaded | Kept |
+| Upgrades | All of the above from the real 0.5.0 to this build, back, forward and finalized | Kept, with the exception under Once |
+
+### Times
+
+These are single runs on 16 cores, above all other work. The single faults had no zones, and each zone's fault was played twice.
+
+| Fault | The slowest delivery, s | The slowest message's acknowledgement, s |
+|---|---|---|
+| None, or a rolling restart | 0.17, 0.23 | 0.14, 0.16 |
+| A sync node is killed, paused, or cut off | 0.50, 0.21, 1.81 | 0.23, 0.08, 1.77 |
+| The log's leader, a partition's leader or a relay is killed | 0.34, 0.25, 0.19 | 0.34, 0.19, 0.12 |
+| A leader is paused | 0.56 | 0.28 |
+| A zone is killed | 0.36, 0.14 | 0.43, 0.07 |
+| A zone is paused | 1.04, 0.56 | 0.06, 0.37 |
+| A zone is cut off | 1.33, 1.27 | 1.24, 0.32 |
+
+A node that is cut off still answers clients, so it is passed over only once it has missed the log for 1.5 s. That leaves little of the 2 s.
 
 ## What broke
 
-BROKE
+- **Acknowledged to-device messages came again for an older token.** On `780b6008` that broke in every play. Acknowledgements
+  [now travel in the feed](acknowledgements-in-the-feed.md), and it has not broken since in a cluster of format 7. Before a
+  finalize it still does, as on 0.5.0. That is now a known issue with a script, and the rule skips acknowledgements from that time.
+- **An overload of a few rooms is queued, and not refused.** Twelve users each kept 250 messages under way in a room of their own,
+  while the stores and sync nodes shared one core with eight busy loops. In two timed runs none of 25,701 messages got 429. Half
+  took over 3 s, and the slowest 19 s. The sync nodes had read them. Other users' messages took up to 2.0 s to arrive and 2.4 s to
+  be acknowledged. By a reading of the code, a round of the queue waits only for each room's next command, so a room's own line
+  grows to its limit of 2,048. That is a known issue too.
 
 ## The recorder's own mistakes
 

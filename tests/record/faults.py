@@ -160,9 +160,10 @@ class Faults:
             node.start()
             await asyncio.sleep(2)
 
-    async def flood(self, at_once: int, seconds: float) -> None:
+    async def flood(self, at_once: int, seconds: float, only_room: str = "") -> None:
         async def share(rooms: list[tuple[str, Device]]) -> None:
-            orders = {"url": self.stage.url, "seconds": seconds, "at_once": at_once, "tokens": {room: it.token for room, it in rooms}}
+            targets = {it.token: only_room or room for room, it in rooms}
+            orders = {"url": self.stage.url, "seconds": seconds, "at_once": at_once, "rooms": targets}
             program = [sys.executable, "-B", Path(__file__).with_name("flood.py")]
             process = await asyncio.create_subprocess_exec(*program, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
             self.stage.recorder.file.write((await process.communicate(json.dumps(orders).encode()))[0].decode())
@@ -176,7 +177,7 @@ class Faults:
         await self.hurt(self.zone(), *self.some_harm())
         await flood
 
-    async def overload(self) -> None:
+    async def overload(self, only_room: str = "") -> None:
         """The stores and sync nodes share one core with eight busy loops while they are flooded, and one sync node dies."""
         cores, nodes = sorted(os.sched_getaffinity(0)), self.cluster.with_role("store") + self.cluster.with_role("sync")
 
@@ -187,11 +188,15 @@ class Faults:
         with ExitStack() as busy:
             loops = [Process(busy, ["sh", "-c", "while :; do :; done"], self.cluster.folder / "loops.log") for _ in range(8)]
             confine(loops + [it.process for it in nodes], [self.dice.choice(cores)])
-            flood = asyncio.create_task(self.flood(250, 18))
+            flood = asyncio.create_task(self.flood(250, 18, only_room))
             await asyncio.sleep(12)
             await self.hurt([self.pick("sync")], "kill", 3)
             await flood
         confine([it.process for it in nodes], cores)
+
+    async def overload_one_room(self) -> None:
+        """More is under way than one room may have, so some of it is refused."""
+        await self.overload(next(iter(self.world.flooders)))
 
     async def no_disk_went_back(self) -> None:
         """Every node loses power, and one store stays away."""

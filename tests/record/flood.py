@@ -11,8 +11,8 @@ from promises.client import API, open_session, request
 from stage import Recorder
 
 
-async def flood(url: str, seconds: float, at_once: int, tokens: dict[str, str]) -> None:
-    """Each message is tried once. `tokens` has one for each room."""
+async def flood(url: str, seconds: float, at_once: int, rooms: dict[str, str]) -> None:
+    """Each message is tried once. `rooms` has one for each access token."""
     recorder, numbers, end = Recorder(sys.stdout), count(int(time.time() * 1e5)), time.time() + seconds
 
     async def send(room: str, token: str) -> None:
@@ -23,7 +23,7 @@ async def flood(url: str, seconds: float, at_once: int, tokens: dict[str, str]) 
             await asyncio.sleep(0.2 * (reply.status != 200))
 
     async with open_session() as session:
-        await asyncio.gather(*(send(room, token) for room, token in tokens.items() for _ in range(at_once)))
+        await asyncio.gather(*(send(room, token) for token, room in rooms.items() for _ in range(at_once)))
 
 
 if __name__ == "__main__":

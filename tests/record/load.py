@@ -69,6 +69,8 @@ class Load:
             for n in range(many):
                 device = await Device.register(session, url, f"{name}{n}")
                 rooms[await device.create_room()] = device
+        for device in world.flooders.values():
+            await device.insist("POST", f"/join/{escape(next(iter(world.flooders)))}", {})
         self.stranger, self.forgetful = [await Device.register(session, url, name) for name in ("stranger", "forgetful")]
         cast = {"steady": world.steady, "private": world.private, "remote": remote, "encrypted": list(world.steady)[2]}
         cast |= {"forked": world.forked, "pushers": [it.user for it in world.users[1:5]], "users": [it.user for it in world.users]}
