@@ -26,19 +26,19 @@ resync passed if the device's first sync had begun while the cluster was still s
 
 These verdicts are for a plain release build of `681b52eb`. Every play ran twice with different seeds, on a machine that was also
 building. The first run of each had no zones, by the mistake [below](#the-recorders-own-mistakes), and of `nodes` only the
-zones' faults were played again. The flood of one room was added last, and played by itself.
+zones' faults were played again. The flood of one room was added last and played by itself, because no other play had drawn a 429.
 
 | Promise | What the rules require | Verdict |
 |---|---|---|
 | Durable | Each acknowledged message and accepted remote event is in the history. A timeline skips and repeats nothing unless it is `limited`, and paging then gives exactly the gap | Kept |
-| Once | A retry gets the same event, and a write that got 429 has no effect. A one-time key is given once. To-device messages come once and in order, and not again for an older token | **Broken twice**: by HAProxy's repeats, now fixed, and for older tokens before a finalize |
+| Once | A retry gets the same event, and a write that got 429 has no effect. A one-time key is given once. To-device messages come once and in order, and not again for an older token | **Broken** for older tokens before a finalize. A fault in HAProxy's repeats is fixed |
 | Never late | State and account data never go back to an abandoned value. The last acknowledged join, leave or end of typing holds | Kept |
 | Exact | Every view has the server's state and section for each room, forked ones too, and a forked room's members at its token. A new member of an encrypted room is in `device_lists`. Unread counts equal a count of the history, with muted rooms | Kept |
 | Fresh | A sync has every message, redaction, state, account data, receipt, to-device message and change of keys that was acknowledged before it began | Kept |
 | Monotonic | A token's position never falls, and only lost history causes a full resync | Kept |
 | Ordered | Timelines have the history's order, and no event precedes one that it cites | Kept |
 | Private | No timeline, push or search has a message from a time when its user was out. Redacted text stays away. To-device messages, presence and transactions reach only those whom they concern | Kept |
-| Fair | A flood's admitted messages are stored once, and its refused ones not at all. Others are served meanwhile. The excess is refused at once | **Broken** in the last, and as under Once |
+| Fair | A flood's admitted messages are stored once, and its refused ones not at all. Others are served meanwhile. The excess is refused at once | **Broken** in the last |
 | Prompt, Takeover | Behind HAProxy, a message arrives within 2 s of its acknowledgement | Kept: [times](#times) |
 | Writes resume | Within 1 s of a leader's death | Kept |
 | Keeps polls | A rolling restart fails no sync behind HAProxy | Kept |
@@ -76,11 +76,11 @@ A node that is cut off still answers clients, so it is passed over only once it 
 - **Acknowledged to-device messages came again for an older token.** On `780b6008` that broke in every play. Acknowledgements
   [now travel in the feed](acknowledgements-in-the-feed.md), and it has not broken since in a cluster of format 7. Before a
   finalize it still does, as on 0.5.0. That is now a known issue with a script, and the rule skips acknowledgements from that time.
-- **A message that got 429 was stored.** A sync node was killed in an overload of one room. HAProxy repeated its messages at another
-  node, which refused them, and the first copies landed: 318 of 2,418 refused messages, all under way at the kill. Each node had
-  told the truth. `haproxy.cfg` now answers 503 if a repeated request gets 429. It reads the retries through `%rc`, which HAProxy 2.6
-  has too. Not repeating writes would also have mended it, but would fail every send that a death catches. Only this flood drew
-  429s, so until it was added the rules about them had judged nothing. The checker wrote this fix itself.
+- **HAProxy could pass on a 429 for a message that was stored.** It repeats a message that a dying sync node dropped. If the next
+  node refuses it, the client is told that nothing happened, although the first copy may land. A script shows that with mocks for
+  the sync nodes. No real cluster has shown it: the record that suggested it was [mistaken](#the-recorders-own-mistakes).
+  `haproxy.cfg` now answers 503 there. It reads the retries through `%rc`, which works on HAProxy 2.6 and 3.2. Not repeating writes
+  would also have mended it, but would fail every send that a death catches. The checker wrote this fix itself.
 - **An overload of a few rooms is queued, and not refused.** Twelve users each kept 250 messages under way in a room of their own,
   while the stores and sync nodes shared one core with eight busy loops. In two timed runs none of 25,701 messages got 429. Half
   took over 3 s, and the slowest 19 s. The sync nodes had read them. Other users' messages took up to 2.0 s to arrive and 2.4 s to
@@ -93,6 +93,8 @@ A node that is cut off still answers clients, so it is passed over only once it 
 |---|---|
 | Writes wait for as long as a zone is away | The launcher had left the zones out of the plan, so one "zone" held two replicas of a partition. The stage now checks the status for zones |
 | Nodes crash after a forced recovery | The nodes that return exit with 75 to be rebuilt, as the runbook says. Only that exit, after that fault, is excused |
+| 318 messages that got 429 were stored | Each was under way when a sync node died. HAProxy closed the connection, and aiohttp sent the message again by itself, unrecorded. That is now turned off. It had also hidden failed syncs |
+| Flooded messages are stored twice | Two flooding processes had used the same numbers |
 | A stranger's presence is shown | They were remote members of shared rooms. Remote users' presence is no longer judged |
 
 An earlier recorder, with bridges, delayed events, purges, threads, lazy loading and `/v4/sync`, played eleven faults on the same

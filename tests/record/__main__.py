@@ -12,7 +12,6 @@ from pathlib import Path
 from random import Random
 
 from forkcheck.common import escape
-from promises.client import open_session
 
 import judges
 import lies
@@ -20,7 +19,7 @@ from clients import Reader, World
 from faults import Faults
 from load import DEHYDRATED, Load
 from reading import Record
-from stage import Recorder, staged
+from stage import Recorder, open_session, staged
 
 SINGLE = "kill_sync pause_sync cut_sync kill_log_leader kill_store_leader pause_leader kill_relay"
 PLAYS = {

@@ -2,22 +2,23 @@
 
 import asyncio
 import json
+import os
 import sys
 import time
 from itertools import count
 
-from promises.client import API, open_session, request
+from promises.client import API, request
 
-from stage import Recorder
+from stage import Recorder, open_session
 
 
 async def flood(url: str, seconds: float, at_once: int, rooms: dict[str, str]) -> None:
     """Each message is tried once. `rooms` has one for each access token."""
-    recorder, numbers, end = Recorder(sys.stdout), count(int(time.time() * 1e5)), time.time() + seconds
+    recorder, numbers, end = Recorder(sys.stdout), count(), time.time() + seconds
 
     async def send(room: str, token: str) -> None:
         while (began := time.time()) < end:
-            n = next(numbers)
+            n = f"{os.getpid()}-{end:.0f}-{next(numbers)}"
             reply = await request(session, "PUT", f"{url}{API}/rooms/{room}/send/m.room.message/{n}", token, {"n": n, "body": "flood"}, 30)
             recorder.note("flood", began=began, room=room, n=n, status=reply.status, answer=reply.body)
             await asyncio.sleep(0.2 * (reply.status != 200))

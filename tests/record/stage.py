@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any, TextIO
 
 import rig
-from aiohttp import ClientSession, ClientTimeout, web
+from aiohttp import ClientSession, ClientTimeout, TCPConnector, web
 from forkcheck import pdu
 from promises.peer import Peer, listening
 from rigs.launch import Cluster, Process, binary, next_address
@@ -22,6 +22,14 @@ from rigs.launch import Cluster, Process, binary, next_address
 DEPLOY = Path(__file__).parents[2] / "deploy"
 COUNTS = {"log": 3, "store": 4, "relay": 2, "sync": 4}
 GATEWAY = "push.test"
+
+
+def open_session() -> ClientSession:
+    session = ClientSession(connector=TCPConnector(limit=0))
+    # Otherwise aiohttp repeats a PUT or GET whose connection was closed, and the record would lack that attempt.
+    assert session._retry_connection
+    session._retry_connection = False
+    return session
 
 
 class Recorder:
