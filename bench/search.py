@@ -142,6 +142,8 @@ def time_searches(url: str, scene: dict[str, Any], count: int) -> None:
         matches = client.search(WORDS[0], None)["count"]
         took = f"{time.monotonic() - began:.2f} s, after {client.refusals} refusals"
         print(f"The {name}'s first search counted {matches} in {took}", flush=True)
+        # The server would close it while the other waits for the index.
+        client.connection.close()
     print(f"\n| In {scene['messages']} messages | Of | p50, ms | p99, ms |\n|---|---|---|---|")
     for scope, client, rooms, order in [
         ("The busiest room", member, scene["rooms"][:1], "recent"),

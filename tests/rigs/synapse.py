@@ -75,6 +75,7 @@ def start_synapse(
         "rc_login": dict.fromkeys(["address", "account"], UNLIMITED),
         "rc_joins": dict.fromkeys(["local", "remote"], UNLIMITED),
         "rc_invites": dict.fromkeys(["per_room", "per_user", "per_issuer"], UNLIMITED),
+        "rc_presence": {"per_user": UNLIMITED},
         "rc_federation": {"sleep_limit": 1000000, "reject_limit": 1000000, "concurrent": 100},
     }
     config = directory / "homeserver.yaml"

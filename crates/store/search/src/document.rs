@@ -214,12 +214,12 @@ impl Columns {
         Ok(Self { unsigned: [a?, b?, c?, d?, e?], index: columns.i64(name(index))? })
     }
 
+    /// An event has one value in every column and a mark has none, so all columns have the same rows.
     pub fn describe(&self, document: DocId) -> Described {
-        const WHOLE: &str = "an event has every column";
+        let row = self.index.index.value_row_ids(document).start;
         let [room, commit, origin_server_ts, sender, traits] =
-            self.unsigned.each_ref().map(|column| column.first(document).expect(WHOLE));
-        let place =
-            Place { commit: CommitNo(commit), index: self.index.first(document).expect(WHOLE) };
+            self.unsigned.each_ref().map(|column| column.values.get_val(row));
+        let place = Place { commit: CommitNo(commit), index: self.index.values.get_val(row) };
         Described { room, place, origin_server_ts, sender, traits: Traits::unpacked(traits) }
     }
 }

@@ -16,7 +16,8 @@ use tantivy::{
     DocId, DocSet, ReloadPolicy, SegmentReader, TERMINATED, TantivyDocument, Term,
     directory::RamDirectory,
     query::{
-        Bm25StatisticsProvider, BooleanQuery, EnableScoring, PhraseQuery, Query, TermQuery, Weight,
+        Bm25StatisticsProvider, BooleanQuery, EnableScoring, PhraseQuery, Query, Scorer, TermQuery,
+        Weight, intersect_scorers,
     },
     schema::{Field, IndexRecordOption},
 };
@@ -39,6 +40,8 @@ const BYTES_A_CHANGE: usize = 32;
 const MOST_MATCHES: u64 = 30_000_000;
 /// Reading an event from the rows takes as long as judging so many by the index.
 const MATCHES_A_READ: u64 = 200;
+/// And so does looking a room up in one segment.
+const MATCHES_A_ROOM: u64 = 32;
 const BACKLOG_INDEX_BYTES: usize = 1 << 20;
 
 pub struct Outcome {
@@ -219,25 +222,33 @@ impl<'a> Search<'a> {
     fn through(&mut self, index: &tantivy::Searcher, source: Source) -> tantivy::Result<()> {
         let phrases = || self.sought.phrases().iter().map(query_of);
         let rooms = self.rooms.keys().map(|room| Term::from_field_u64(FIELDS.room, *room));
-        let in_rooms: Box<dyn Query> =
-            Box::new(BooleanQuery::new_multiterms_query(rooms.collect()));
-        let all = BooleanQuery::intersection(phrases().chain([in_rooms]).collect());
-        let all = all.weight(EnableScoring::disabled_from_searcher(index))?;
+        let unscored = EnableScoring::disabled_from_searcher(index);
+        let in_rooms = BooleanQuery::new_multiterms_query(rooms.collect()).weight(unscored)?;
+        let all = BooleanQuery::intersection(phrases().collect()).weight(unscored)?;
         let scoring = EnableScoring::enabled_from_statistics_provider(&EveryWordAlike, index);
         let ranked = phrases().filter(|_| self.wanted.is_ranked).map(|it| it.weight(scoring));
         let ranked = tantivy::Result::<Vec<_>>::from_iter(ranked)?;
         let mut segments = index.segment_readers().iter();
-        segments.try_for_each(|segment| self.through_segment(segment, source, &*all, &ranked))
+        segments.try_for_each(|segment| {
+            let mut matches = all.scorer(segment, 1.0)?;
+            // Matches of other rooms are passed over one by one if they are few, or fewer than our events.
+            if matches.cost() > MATCHES_A_ROOM * self.rooms.len() as u64 {
+                let ours = in_rooms.scorer(segment, 1.0)?;
+                if ours.cost() < u64::from(segment.max_doc() / 2) {
+                    matches = intersect_scorers(vec![matches, ours], segment.max_doc());
+                }
+            }
+            self.through_segment(segment, source, matches, &ranked)
+        })
     }
 
     fn through_segment(
         &mut self,
         segment: &SegmentReader,
         source: Source,
-        all: &dyn Weight,
+        mut matches: Box<dyn Scorer>,
         ranked: &[Box<dyn Weight>],
     ) -> tantivy::Result<()> {
-        let mut matches = all.scorer(segment, 1.0)?;
         if matches.doc() == TERMINATED {
             return Ok(());
         }
@@ -247,20 +258,21 @@ impl<'a> Search<'a> {
         let own = Term::from_field_u64(FIELDS.exception, self.user);
         let exceptions = segment.inverted_index(FIELDS.exception)?;
         let mut exceptions = exceptions.read_postings(&own, IndexRecordOption::Basic)?;
-        while matches.doc() != TERMINATED && self.work <= MOST_MATCHES {
-            let document = matches.doc();
+        let mut next = matches.doc();
+        while next != TERMINATED && self.work <= MOST_MATCHES {
+            let document = std::mem::replace(&mut next, matches.advance());
             let event = columns.describe(document);
+            let Some(room) = self.rooms.get(&event.room) else { continue };
             let is_exception = exceptions.as_mut().is_some_and(|it| reaches(it, document));
             self.work += 1;
             if !segment.is_deleted(document)
                 && self.passes_filter(&event)
-                && self.is_shown(&event, source, is_exception)
+                && self.is_shown(room, &event, source, is_exception)
             {
                 // Whole numbers, so that the sum does not depend on the order.
                 let scores = scorers.iter_mut().map(|it| reaches(it, document).then(|| it.score()));
                 self.keep(event.precedence(scores.flatten().map(|it| (it * 1000.0) as u32).sum()));
             }
-            matches.advance();
         }
         Ok(())
     }
@@ -273,8 +285,14 @@ impl<'a> Search<'a> {
             && !(traits.is_message() && self.ignored.contains(sender))
     }
 
-    fn is_shown(&mut self, event: &Described, source: Source, is_exception: bool) -> bool {
-        let Room { searcher, sight, floor, outdated } = &self.rooms[&event.room];
+    fn is_shown(
+        &mut self,
+        room: &Room,
+        event: &Described,
+        source: Source,
+        is_exception: bool,
+    ) -> bool {
+        let Room { searcher, sight, floor, outdated } = room;
         if event.place <= *floor || source == Source::Index && outdated.contains(&event.place) {
             return false;
         }

@@ -236,3 +236,24 @@ async fn no_way_gives_out_a_name_that_the_archive_missed_until_the_operator_says
     assert!(!site.admin("status").await?.contains("reopen-names"));
     site.admin_with_input("accounts import -", &names).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_dehydrated_device_that_was_replaced_does_not_come_back() -> Result<()> {
+    const PATH: &str = "/_matrix/client/unstable/org.matrix.msc3814.v1/dehydrated_device";
+    let mut site = archiving(&ONE).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let dehydrate = |id: &str| {
+        let keys = json!({"user_id": ann.user_id, "device_id": id, "keys": {}});
+        let data = json!({"algorithm": "test", "device_pickle": id});
+        ann.put(PATH, json!({"device_id": id, "device_data": data, "device_keys": keys}))
+    };
+    dehydrate("OLD").await?;
+    let moment = archived(&site).await?;
+    dehydrate("NEW").await?;
+    archived(&site).await?;
+
+    restore(&mut site, &ONE, &format!("--archive --at {moment}")).await?;
+    let kept = ann.get(PATH).await?;
+    assert_eq!([&kept["device_id"], &kept["device_data"]["device_pickle"]], ["NEW"; 2]);
+    Ok(())
+}
