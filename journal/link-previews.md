@@ -7,7 +7,7 @@ from inside the operator's network, and parse what comes back.
 
 ## Options
 
-None was timed. The choices are about safety and about what is stored.
+The choices are about safety and about what is stored, so only [the result](small-things-for-staff.md) was timed.
 
 | Question | Chosen | Not chosen |
 |---|---|---|

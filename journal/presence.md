@@ -61,3 +61,27 @@ changed after it was then sent without its rooms. A page now has two cursors: ho
 | Moves | Synapse's presence and status messages are not imported |
 
 `crates/sync/presence/src/tests.rs` plays clusters of up to 400 workers on a paused clock, with deaths, restarts and cuts.
+
+## Measured
+
+A twelfth of `tern-presence.toml` and of `tern-lived-in.toml`, in turn on one world, with a release build of `681b52eb`. The nodes had ten cores
+at a high priority, on a machine that was full of builds. One run each.
+
+| | Off | On |
+|---|---|---|
+| Half the peak, the first 15 s: cores in all, and on workers | 3.31, 1.68 | 3.74, 1.97 |
+| The peak, 50 s: the same | 3.61, 2.04 | 3.75, 2.24 |
+| p99 of messages at the peak, ms | 112 | 134 |
+| Largest worker at the peak, MiB | 527 | 550 |
+
+So it added 4% at the peak, and 13% in the first phase. That phase follows a restart of everything, so it probably paid for reading rooms'
+members to correct old tokens. The tokens of the saved world had marks, and the run without presence took them.
+
+A zone was then killed for 35 s, and came back. In every sample of the gauges, the workers knew 49,834 users and had none of them offline.
+
+The simulator's first way of observing was wrong. It timed every event from the user's last change, so what a worker repeated after a takeover
+counted as late: p50 2.3 s and p90 2.9 s, but p99 12.6 s. It also counted 161,545 events that said `offline`. The table had no such user, so
+those were the corrections for members who were not polling. It now remembers what each device was told, and counts only changes.
+
+At this scale a worker takes in 83 changes a second. In all of Tern it would be 1,000, and the table twelve times as large. That has not been
+run, and 400 workers have been played only in the crate's test.

@@ -49,3 +49,15 @@ Each was built so that it costs nothing while it is unused.
 | Size | 100 a page, from each room's newest 65,536 alerts | Nothing is stored. 32 downloads of one asker wait at a time | One for an account, with 256 KiB of data. Its inbox counts against the senders' quotas |
 | Upgrades | After the finalize | At once. A store of 0.5.0 counts a retry twice | After the finalize |
 | Moves | Imported rooms have alerts like any other | Synapse's reservations are dropped | Not imported. The client makes a new one |
+
+These are medians of 20 calls in ms, on `halyard serve` at `681b52eb`, on four cores of a very busy machine. The large server is that of
+`bench/search.py` with ten million messages, all unread.
+
+| | One room of 100 messages | 30 rooms of the large server | All its 1,000 rooms |
+|---|---|---|---|
+| 30 notifications | 8 | 102 | 207 |
+| Only highlights, of which there are none | 4 | 15 | 222 |
+| Reserving and uploading 100 kB | 14 | 12 | 8 |
+| Replacing a dehydrated device | 17 | 22 | 111 |
+| Previewing a page of 110 kB on the same machine | 10 | 8 | 8 |
+| Setting and reading presence | 4, 2 | 10, 6 | 13, 13 |

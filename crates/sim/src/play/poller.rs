@@ -235,7 +235,7 @@ impl Poller {
             true => self.time_initial(&timing),
             false => self.tally(&findings, &timing, &answer, gaps.len()),
         }
-        if let Some(rhythm) = self.rhythm {
+        if let Some(rhythm) = &mut self.rhythm {
             rhythm.observe(&response.presence.events, timing.end, &mut self.world.stats.local());
         }
         self.report(findings);
@@ -259,7 +259,7 @@ impl Poller {
         for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let since = self.since.as_deref().map_or(("", ""), |token| ("&since=", token));
             let wait = LONG_POLL * is_long.into();
-            let spoken = self.rhythm.map(|rhythm| rhythm.poll(&self.device.user_id, wait));
+            let spoken = self.rhythm.as_ref().map(|rhythm| rhythm.poll(&self.device.user_id, wait));
             let (presence, wait) = spoken.unwrap_or((String::new(), wait));
             let asked = if is_first { first_asked } else { clock::now() };
             // A balancer chooses anew for each request, and so does this.

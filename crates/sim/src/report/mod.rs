@@ -76,7 +76,7 @@ pub enum Counter {
     FrontsBypassed,
     /// Times that a slice became absent from the roll call.
     Absences,
-    /// Times that a device was told that somebody is offline who polls.
+    /// Times that a device was told that somebody is offline whom it had been shown as present.
     ShownOffline,
     Violations,
 }
