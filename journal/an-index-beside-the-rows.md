@@ -38,6 +38,26 @@ Only changes behind a room's mark need a note: a redaction, history in a gap, an
 - A search of 1,000 rooms takes 110 ms even for a rare word. So what each room costs before any match is the next thing to cut. Each takes the user's standing twice,
   its floor, and two scans for its backlog. That is a reading of the code, and no profile.
 
+## Ten million messages
+
+`bench/search.py 10000000 --searches 60`, on `halyard serve` with 16 partitions, with 32 cores of a very busy machine and the data in memory.
+The index took 712 MB in 137 segments. The first search of 30 rooms waited 80 s for it, and the first of all rooms 142 s more. One run, as p50
+and p99 in ms:
+
+| Rooms | One of the ten commonest words | A rarer word | Two words |
+|---|---|---|---|
+| The busiest | 66, 215 | 17, 27 | 16, 28 |
+| 30 | 90, 269 | 38, 69 | 41, 76 |
+| All 1,000 | 163, 341 | 115, 238 | 96, 132 |
+
+The commonest word has six million matches, and each is judged for the count. Each of six columns looked up the match's row by itself, and the
+union of the rooms' postings was walked even if it held every event. Now the row is looked up once, and the union is left out if the matches
+are few or the rooms hold half of the segment.
+
+For a rarer word in all rooms, over half of the CPU is in three scans of the rows for each room: revisions, new events and erased users. They
+could be skipped for a room with no commit since its mark. That was not done. A read receipt is such a commit, so it would help the benchmark
+more than a real server, and not every revision is known to rewrite the room's totals.
+
 ## What it meets
 
 | It meets | What it does | Tested by |
