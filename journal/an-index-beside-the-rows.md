@@ -52,7 +52,15 @@ and p99 in ms:
 
 The commonest word has six million matches, and each is judged for the count. Each of six columns looked up the match's row by itself, and the
 union of the rooms' postings was walked even if it held every event. Now the row is looked up once, and the union is left out if the matches
-are few or the rooms hold half of the segment.
+are few or the rooms hold half of the segment. In turn on four cores at a high priority, with the same counts, one run each:
+
+| Rooms | Common, before | After | Rarer, before | After |
+|---|---|---|---|---|
+| The busiest | 31, 90 | 35, 94 | 12, 18 | 11, 18 |
+| 30 | 68, 171 | 35, 91 | 23, 38 | 21, 31 |
+| All 1,000 | 250, 522 | 145, 348 | 95, 142 | 87, 133 |
+
+So the goal is still missed for the commonest words in all rooms. An estimated count is the next thing to try.
 
 For a rarer word in all rooms, over half of the CPU is in three scans of the rows for each room: revisions, new events and erased users. They
 could be skipped for a room with no commit since its mark. That was not done. A read receipt is such a commit, so it would help the benchmark
