@@ -119,6 +119,8 @@ became of each decision.
 | [Purging up to a floor](purging-up-to-a-floor.md) | What a purge deletes, and how sync learns of it | Stands |
 | [Moving in from Synapse](moving-in-from-synapse.md) | How Synapse's rooms and sessions come in | Stands |
 | [Nodes with cores to spare](cores-to-spare.md) | A node with cores to spare holds nothing back | Stands |
+| [What is left of a commit](what-is-left-of-a-commit.md) | Positions are found by bisection, and repeated lookups are kept | Stands |
+| [Timing each interface](timing-each-interface.md) | A reader who keeps paging back gets several pages for one fetch of state | Stands |
 | [A profile-guided build](a-guided-build.md) | The package is built twice, and trained on a workload of its own | Stands |
 
 ## Sync
