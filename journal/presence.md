@@ -79,9 +79,13 @@ members to correct old tokens. The tokens of the saved world had marks, and the 
 
 A zone was then killed for 35 s, and came back. In every sample of the gauges, the workers knew 49,834 users and had none of them offline.
 
+A second run with presence, on a slightly later build, took 3.89 and 4.13 cores, of which workers had 2.16 and 2.51. It had no run without
+presence beside it. Its simulators took 23% more than the first run's, so the machine was probably slower, but the tenth is not proven.
+
 The simulator's first way of observing was wrong. It timed every event from the user's last change, so what a worker repeated after a takeover
 counted as late: p50 2.3 s and p90 2.9 s, but p99 12.6 s. It also counted 161,545 events that said `offline`. The table had no such user, so
-those were the corrections for members who were not polling. It now remembers what each device was told, and counts only changes.
+those were the corrections for members who were not polling. It now remembers what each device was told, and counts only changes. Both
+explanations are inferred, since this workload has not been played again with that.
 
 At this scale a worker takes in 83 changes a second. In all of Tern it would be 1,000, and the table twelve times as large. That has not been
 run, and 400 workers have been played only in the crate's test.
