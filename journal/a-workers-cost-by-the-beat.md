@@ -4,7 +4,7 @@
 rewritten](a-burst-in-one-loop.md). Half the load cost three quarters as much as the peak, and no function of ours had over 1.5% of the profile.
 
 **Result. The goal is missed.** The best play took 2.58 cores, with 1.60 on workers, at 65 µs a response and a p99 of 52 ms. It had three changes that we did not keep, which
-together were 4% of a worker.
+together were 4% of a worker. Without them, and with the stores' own gains, `73cbd4eb` took 2.56 to 2.57 cores in a plain build, with 1.6 on workers, at a p99 of 47 to 52 ms.
 
 ## Timing a change of 2%
 

@@ -23,7 +23,7 @@ async def main() -> list[str]:
         seats = [(user, await user.create_room()) for _ in range(5) for user in users]
 
         async def schedule(user: Device, room: str, due: float) -> str:
-            delay = int((due - time.monotonic()) * 1000)
+            delay = max(1, int((due - time.monotonic()) * 1000))
             return (await user.must("PUT", in_room(room, f"{KEY}?org.matrix.msc4140.delay={delay}"), {"left": str(due)}))["delay_id"]
 
         async def is_too_late(user: Device, name: str) -> bool:
