@@ -37,6 +37,17 @@ Two mistakes of ours showed only in a cluster.
 - We first measured only the list of woken polls, and it read nearly zero on full workers. On a full worker most devices have news by the time that their next poll is read, so the backlog is among the unread polls.
 - Once the loop no longer flooded the threads, a worker whose polls waited 300 ms read a delay under 50 ms, and was relieved only after 8 s. That wait now counts as its delay.
 
+## Uneven machines, measured
+
+| Build | Layout | Busy | p99 with spells, ms | Slowest write, s | Prompt broke |
+|---|---|---|---|---|---|
+| Before; the simulator was 7 s late | 12 workers, 6 stores, 16 cores | 60 to 70% | 14,025 | 32.5 | 944 times |
+| Rounds alone | 8 workers, 4 stores, 16 cores | About 50% | 121 | 0.35 | Never |
+| The same | The same | About 80% | 971 | 4.2 | Never |
+| `681b52eb`: also the loop's wait, and priced moves | 12 workers, 6 stores, 32 cores | About 60% | 1,499 | 18.2 | 11 times |
+
+The first row and the next two differ in their layout, so they do not show what rounds gain by themselves. The last two causes in the trace were found in the fourth run.
+
 ## Overload
 
 A third of lived-in Tern's twelfth played on four cores, which carried about 2.7 times its peak.
