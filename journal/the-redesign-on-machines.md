@@ -17,17 +17,17 @@ These hosts were slower than those of the earlier quarter, where 0.5.0's forerun
 | The peak: p50; p99, ms | 98; 4,391 | 193; 7,045 | 243; 8,389 |
 | The slowest write at the peak, s | 29 | 33 | 34 |
 | Prompt broke at the peak; in all | 0; 94 | 226; 2,673 | 519; 1,047 |
-| The workers' machines at the peak, % busy | 61 | 81 | |
-| Of that: our code; our system calls; the tunnel; stolen | 21; 8; 31; 1 | 19; 9; 40; 13 | |
-| The stores' machines, % busy | 73 | 66 | |
-| Shards moved at the peak, a second | 1.5 | 54 | |
+| The workers' machines at the peak, % busy | 61 | 81 | 81 |
+| Of that: our code; our system calls; the tunnel; stolen | 21; 8; 31; 1 | 19; 9; 40; 13 | 19; 9; 41; 13 |
+| The stores' machines, % busy | 73 | 66 | 75 |
+| Shards moved a second, over the whole play | 6 | 84 | 77 |
 | After a restart of everything, the last device polls again, s | 64 | 111 | 180, and 3,708 requests were given up |
 
 Our own code took no more than before. The machines were fuller because of what it made them do.
 
 - **The dealer moved 10 to 290 shards a second all through the run.** The plan took a move to a warm standby for free, and on loopback it nearly is. Here each shard brings its new owner connections from another
   balancer, and so another peer in every burst. In one sample a worker had clients on more than seven machines, and its tunnel sent 4,200 messages a second, against 1,300 under 0.5.0. Fuller machines then caused more moves.
-- **The stores were the limit in both builds.** The fullest had no idle time, and a command took 89 ms on average, or 162 under 0.5.0.
+- **The stores were the limit in both builds.** The fullest often had no idle time for seconds, and a command took 89 ms on average, or 162 under 0.5.0.
 - **After a restart, a device costs more the longer it has waited.** Each of its changed rooms takes up to four reads, which no other device shares. The stores refused 2,300 reads a second, and 7,300 with the new queue, and each was asked again.
 
 The rig of one machine had shown none of the first and last, since it charges nothing for a peer, and its stores have room after a restart.
