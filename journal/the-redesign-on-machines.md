@@ -31,3 +31,10 @@ Our own code took no more than before. The machines were fuller because of what 
 - **After a restart, a device costs more the longer it has waited.** Each of its changed rooms takes up to four reads, which no other device shares. The stores refused 2,300 reads a second, and 7,300 with the new queue, and each was asked again.
 
 The rig of one machine had shown none of the first and last, since it charges nothing for a peer, and its stores have room after a restart.
+
+## All of Tern on 360 machines
+
+**The question.** The run on 1,000 machines can be paid for once. What breaks only with the whole feed, a tree of relays, hundreds of nodes that start at once and simulators of one core, now that shards stay at home?
+And where does the time go at full size? A quarter has a quarter of the feed and no tree, and one machine cannot hold 600,000 connections. These machines also open their links lazily once there are over 256 of them.
+
+The smallest cluster that asks all that has 5 log nodes, 20 relays, 60 stores, 125 workers and 150 simulators, each on one core. A node then has about half of the target's load.
