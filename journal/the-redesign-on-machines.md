@@ -37,4 +37,4 @@ The rig of one machine had shown none of the first and last, since it charges no
 **The question.** The run on 1,000 machines can be paid for once. What breaks only with the whole feed, a tree of relays, hundreds of nodes that start at once and simulators of one core, now that shards stay at home?
 And where does the time go at full size? A quarter has a quarter of the feed and no tree, and one machine cannot hold 600,000 connections. These machines also open their links lazily once there are over 256 of them.
 
-The smallest cluster that asks all that has 5 log nodes, 20 relays, 60 stores, 125 workers and 150 simulators, each on one core. A node then has about half of the target's load.
+The smallest cluster that asks all that has 5 log nodes, 35 relays, 60 stores, 120 workers and 140 simulators, each on one core but the conductor, which has two. A node then has about half of the target's load.
