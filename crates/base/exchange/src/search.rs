@@ -4,6 +4,9 @@
 //! ask. It moves only to one that has answered much sooner than its line does. A source holds a
 //! trial until it can answer, so nobody polls for a new leader, and a slow log gets no more work.
 //!
+//! If no source answered for a while, the trouble was with the log. A relay then gets time to pass the
+//! log's answer on, or its readers would all go to whichever source had it first.
+//!
 //! A relay that still answers in time may say that it is slow. The node then tries its other sources
 //! in turn, and moves to the first that the [planner](halyard_health::Plan) finds better.
 
@@ -16,6 +19,8 @@ use crate::LineId;
 
 /// A line whose oldest ask is this old is in trouble.
 const SLOW: Duration = Duration::from_millis(300);
+/// By then a source in another zone has answered a trial, unless the log itself is silent.
+const WIDESPREAD_AFTER: Duration = Duration::from_millis(100);
 const BETWEEN_TRIALS: Duration = Duration::from_millis(40);
 /// By then an ordinary failover of the log would be over.
 const SPARES_AFTER: Duration = Duration::from_millis(500);
@@ -62,6 +67,8 @@ pub struct Search {
     leader: Option<String>,
     trials: Vec<Trial>,
     trouble: Option<Trouble>,
+    /// When a trial last showed that the log answers again, after a silence of all sources.
+    log_returned_at: Option<Instant>,
     /// Before this, the first choice is not tried beside a line that works.
     return_at: Option<Instant>,
     /// Lines for the caller to close.
@@ -105,8 +112,7 @@ impl Search {
 
     /// Those that might relieve the line's source, if that is slow. Every way leads to the log's leader.
     fn reliefs(&self) -> Vec<&Source> {
-        let is_on_node = self.line.as_ref().is_some_and(|(_, on)| on.kind == SourceKind::Node);
-        let is_slow = is_on_node && self.load.is_some_and(|load| load.reading.is_slow());
+        let is_slow = self.is_on_node() && self.load.is_some_and(|load| load.reading.is_slow());
         self.sources.iter().filter(|it| is_slow && !it.is_spare && !self.is_on(it)).collect()
     }
 
@@ -116,10 +122,13 @@ impl Search {
         let Some((own, other)) = self.load.zip(trial.load) else { return is_first };
         // No node is spared by a detour on the way to the log's leader.
         let is_direct = is_first && trial.source.kind != SourceKind::Node;
+        // A spare has no room for lasting readers, and may have no bodies for them.
+        let leaves_spare = is_first && self.line.as_ref().is_some_and(|(_, on)| on.is_spare);
         let mut planner = Planner::hasty();
         let plan = planner.plan([("own", own), ("other", other)], now);
         // The other has counted the trial among its readers.
         is_direct
+            || leaves_spare
             || plan.relieves("own", "other", 0)
             || is_first && plan.may_return("own", "other", 0)
     }
@@ -135,10 +144,16 @@ impl Search {
         self.line.as_ref().is_some_and(|(_, on)| on.address == source.address)
     }
 
+    fn is_on_node(&self) -> bool {
+        self.line.as_ref().is_some_and(|(_, on)| on.kind == SourceKind::Node)
+    }
+
     /// When trouble began or will, if nothing is answered.
     fn trouble_at(&self, need: Need, now: Instant) -> Option<Instant> {
         match self.line {
-            Some(_) => need.waiting_since.map(|since| since + SLOW),
+            Some(_) => need
+                .waiting_since
+                .map(|since| since.max(self.log_returned_at.unwrap_or(since)) + SLOW),
             None => need.has_asks.then_some(now),
         }
     }
@@ -224,6 +239,15 @@ impl Search {
     /// Ends a trial that has had its answer. Returns whether it has become the node's line.
     pub fn answered(&mut self, line: LineId, need: Need, now: Instant) -> bool {
         let Some(trial) = self.take_trial(line) else { return false };
+        let were_all_silent =
+            self.trouble.as_ref().is_some_and(|it| it.began + WIDESPREAD_AFTER <= now);
+        // Once for each ask, so that a relay which has failed too is left next time.
+        if were_all_silent && self.is_on_node() && self.log_returned_at < need.waiting_since {
+            (self.log_returned_at, self.trouble) = (Some(now), None);
+            self.dropped.push(line);
+            self.drop_trials();
+            return false;
+        }
         let lag = need.waiting_since.map_or(Duration::ZERO, |since| now - since);
         let is_wanted = lag >= SLOW || self.is_better(&trial, now);
         let Trial { source, opened, load, .. } = trial;

@@ -19,6 +19,8 @@ pub enum Faults {
     Overlapping,
     /// Their hosts hold the relays back for some 40% of the time.
     StallingRelays,
+    /// Only the log's leader fails, so no other node has a reason to leave its relay.
+    DyingLeaders,
 }
 
 impl World {
@@ -35,7 +37,8 @@ impl World {
             .unwrap();
         let candidates = self.nodes.iter().enumerate().filter(|(_, node)| node.role == role);
         let candidates: Vec<_> = candidates.map(|(index, _)| index).collect();
-        let drawn = candidates.choose(&mut self.rng).copied().filter(|_| role != Role::Log);
+        let is_leaders_turn = role == Role::Log || self.faults == Faults::DyingLeaders;
+        let drawn = candidates.choose(&mut self.rng).copied().filter(|_| !is_leaders_turn);
         let victim = drawn.or(self.leader).unwrap_or(0);
         match self.rng.random_range(0..3) {
             0 if self.nodes[victim].role != Role::Log => self.cut_from_source(victim, until),
