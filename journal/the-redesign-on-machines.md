@@ -38,3 +38,47 @@ The rig of one machine had shown none of the first and last, since it charges no
 And where does the time go at full size? A quarter has a quarter of the feed and no tree, and one machine cannot hold 600,000 connections. These machines also open their links lazily once there are over 256 of them.
 
 The smallest cluster that asks all that has 5 log nodes, 35 relays, 60 stores, 120 workers and 140 simulators, each on one core but the conductor, which has two. A node then has about half of the target's load.
+
+**It found two faults that fewer machines had hidden, and a restart that does not end.** These are single runs of a plain build of `681b52eb`, on the same machines and world.
+[Where the time goes](where-the-time-goes.md) has the second run's table.
+
+| | First run | Second run, with even ranges |
+|---|---|---|
+| Half the peak: p50; p99, ms | 97; 549 | 88; 354 |
+| The peak: p50; p99, ms | 586; 4,293 | 144; 1,982 |
+| Prompt broke at the peak | 1,531 times in 100 s | 13 times in 75 s |
+| The workers' and the simulators' median machine, % busy | 90 and 96 | 65 and 59 |
+| Packets for a delivery | 4.6 | 2.7 |
+| The trials | Stopped after the merge | Collapsed once the log's leader had died |
+| Devices compared | None | None: we stopped it 100 s after the schedule's end, still far behind |
+
+No promise but Prompt was reported broken, but neither run reached its closing comparison.
+
+**The deal was scattered.** In the first run each worker's 34 shards lay in as many ranges, so it had clients on all 140 simulators, and every response was a lone packet. The shards had moved while the accounts were made, at 56 a second,
+and nothing brought one back to a home that no longer held it. For the second run we removed all workers and started them under new names, which deals afresh. [Idle workers now take their ranges back](a-move-has-a-price.md).
+
+**Without beats the log's leader is full.** Imports and first syncs count no writers, so it ran 250 rounds a second with 14 peers. Whichever node led was 90 to 100% busy and handed over, and the log reached term 28 in three minutes.
+A large cluster now always has beats, and a leader that its own work fills stays.
+
+**A failover of the log took the tree of relays apart.** Fetched bodies rose from 2,000 a second to 90,000, and then to 180,000, and stayed there until the restart.
+
+- While the log is silent, every reader tries other sources, and after 800 ms its spares too. All are answered at the same moment, and a parent relay needs two more trips than the log itself. So readers moved.
+- Six of the sixteen child relays then took in 1.5 MB/s, which is the feed without bodies, where they had taken 6.9. We infer that they were reading from the log. Since [only twelve relays take parcels sideways](what-grows-with-the-nodes.md), such a relay gets none.
+- The log's leader was already sending 25 to 30 MB/s, which is all that such a machine can. More readers made it late, it handed over twelve times in 40 s, and each handover moved more readers.
+- A reader returned only if the planner found room at its first choice, which no node then had.
+
+Now a reader whose trials were all held gives its relay another 300 ms, once for each ask, and one on a spare always goes back. In the seeded simulation, with the leader dying every 3.5 s, 4% of the bodies were fetched before, and under 2% after.
+That simulation has no limit on bytes, so it shows the wandering and not the collapse. **None of these three fixes has run on machines.** The price is 300 ms for a reader whose relay fails together with the log's leader and its next two choices.
+
+**After a restart of everything, half of the devices polled again within 55 s, and the rest took up to 180.** The cluster was already behind when it restarted. The stores answered 80,000 reads a second, three for each changed room and device, and refused 63,000 more.
+
+### For the run on 1,000
+
+| Seen here | So |
+|---|---|
+| Starting the machines took 4 minutes, and copying a program of 175 MB 4 more | Copy it compressed |
+| The world took 7.5 minutes. For six of them the three replicas of the room of 80,000 members were the only full stores | That is 125 core-hours on 1,000. Make it before most workers are added |
+| First syncs took 110 s, with the log's leader full and the other machines 40% busy | The beats should shorten that |
+| Parent relays sent 27 MB/s, the log's leader 25 to 30, and a relay with five workers 19 | No more than seven workers for a relay. A parent should have three children, not four. Give the log and the parents the quickest machines |
+| Leads of partitions moved 2.4 times a second at the peak | See whether the stricter rule for handovers ends that |
+| Each machine sent its results to the conductor. They came to 35 MB, and merging took under a minute on one core | About 100 MB on 1,000 |

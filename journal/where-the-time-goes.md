@@ -1,0 +1,54 @@
+# Where the time goes at full size
+
+This is all of `workloads/tern.toml`, with 600,000 devices, in [one run on 360 machines](the-redesign-on-machines.md#all-of-tern-on-360-machines): 5 log nodes, 35 relays, 60 stores, 120 workers and 140 simulators.
+Each has one core, but the first simulator has two. Their speeds differ by a factor of three, their traffic passes a tunnel on that core, and a round trip takes at least 2 ms. The build was a plain one of `681b52eb`.
+The target has 120 service cores and this run 220, so **it is the full load on more machines than the goal allows**. `fleet` measures all but the limits, and writes them to `time.txt`.
+
+## The table
+
+Shares of time are those of a role's mean machine over the whole phase: **computing** is our code, **sending** is our system calls and the tunnel, and **stolen** is what the host took. No store waited for its disk for more than 2% of the time.
+
+| Phase | The limit | Half | 90% | 99% | The last | Workers: computing, sending, stolen, idle, % | Stores: the same | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| A start, until each store is healthy | 1 s | 4.9 s | 5.5 | 6.2 | 6.2 | | | No tail |
+| A message at half the peak | 17 ms | 89 ms | 218 | 373 | 823 | 11, 29, 1, 59 | 17, 26, 2, 53 | Not traced |
+| **A message at the peak** | 17 ms | **145 ms** | 440 | **2,310** | 22,151 | 20, 41, 3, 36 | 22, 33, 5, 39 | **Waiting for a few stores.** Writes are as late as deliveries, and all slices have the same p99, of 2.3 to 2.8 s. The four latest stores had delays of 320 to 900 ms, and no worker over 92. They had the usual speed and work, lost 3 to 10% to their hosts, and leads moved 2.4 times a second |
+| A merge of 20,000 members, from its commit | 1.5 s | 2.0 s | 3.6 | 4.4 | 9.2 for the slowest response | 22, 43, 5, 30 | 22, 32, 7, 38 | Not traced. The slowest simulators lost 27 to 41% to their hosts |
+| One write wakes 200,000 polls | 0.12 s | 0.23 s | 0.47 | 1.2 | 16.6 | 23, 43, 5, 30 | 21, 32, 6, 41 | One simulator's host stole most of its core for seconds |
+| A message as the log's leader dies | 0.5 s | 0.65 s | 1.6 | 3.8 | 256 | | | **A fault of ours:** relays lost their bodies, and never recovered. The later deaths were played in that state, so they are left out |
+| A restart of everything, until a device polls again | 4 s | 55 s | 132 | 172 | 180, where it is given up | 23, 48, 16, 14 | 29, 41, 18, 13 | **More work, and waiting for the stores.** A device that has waited longer has more rooms to read, and the stores refused 63,000 reads a second |
+
+## How the limits were counted
+
+They are reckoned from measured parts.
+
+| Limit | Count |
+|---|---|
+| A message | Thirteen hops of 1 ms, and two syncs of 1.8 ms. The hops are two to the worker, one to the store, two to replicate, two to the log, two for its round, and four down to the device. That is with no batching, which these machines could not pay for |
+| A start | What a node of a small cluster takes |
+| The merge | The busiest worker sent 39 MB, and such a machine sends 27 MB/s |
+| The wake-up | A message's 17 ms, and 1,670 polls for each worker at the 16,000 a second of [a bare long poll](what-a-small-machine-pays-for.md) on such a machine |
+| A death of the log's leader | An election |
+| The restart | A start, 0.25 ms of a store for each device on 60 stores, and 5,000 polls for each worker |
+| CPU at the peak | 292,000 responses a second at 12.5 µs and 16,200 commits at 185 µs, which are the floors on loopback, make **6.6 cores**. Our processes took **55**, and the 220 machines were busy for **126** |
+
+## What a usual message waits for
+
+These are means at half the peak, where few queue.
+
+| From | To | ms |
+|---|---|---|
+| A command reaches its store | It has a position | 75 |
+| Of that, a round trip to the log, as a worker measures it | | 51 |
+| Of that, each of two syncs | | 2 |
+| The feed reaches a worker | Its polls are woken | 1 |
+| The write is due | The device has it, at the median | 89 |
+
+## What follows
+
+- **The median is coordination.** It is five times the limit on machines that are half idle, and most of it is the trip through the relays to the log and back, which waits for the beat at several steps. On one machine that same schedule gives 20 to 25 ms.
+  Where those 51 ms go has not been measured, and is the first thing to find out.
+- **The tail is the stores'.** Moving their leads did not shorten it, and may be its cause. The next run should be played with the stricter rule for handovers, and with more stores.
+- **The machines mostly send.** Sending takes twice what computing does on a worker. A command is four lone packets, of which two only acknowledge: in one sample a store had 363 commands a second from 119 workers, and 1,390 packets for them.
+  So on such machines, halving our own CPU gains a tenth of a machine, and halving the packets gains a fifth.
+- **The restart is work that should be shared.** All devices of a room ask for the same changes.
