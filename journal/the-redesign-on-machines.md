@@ -64,8 +64,8 @@ A large cluster now always has beats, and a leader that its own work fills stays
 
 - While the log is silent, every reader tries other sources, and after 800 ms its spares too. All are answered at the same moment, and a parent relay needs two more trips than the log itself. So readers moved.
 - Six of the sixteen child relays then took in 1.5 MB/s, which is the feed without bodies, where they had taken 6.9. We infer that they were reading from the log. Since [only twelve relays take parcels sideways](what-grows-with-the-nodes.md), such a relay gets none.
-- The log's leader was already sending 25 to 30 MB/s, which is all that such a machine can. More readers made it late, it handed over twelve times in 40 s, and each handover moved more readers.
-- A reader returned only if the planner found room at its first choice, which no node then had.
+- The log's leader was already sending 25 to 30 MB/s, which is all that such a machine can. More readers made it late, it handed over nine times in 40 s, and each handover moved more readers.
+- A reader returned only if the planner found room at its first choice, which we think none then had.
 
 Now a reader whose trials were all held gives its relay another 300 ms, once for each ask, and one on a spare always goes back. In the seeded simulation, with the leader dying every 3.5 s, 4% of the bodies were fetched before, and under 2% after.
 That simulation has no limit on bytes, so it shows the wandering and not the collapse. **None of these three fixes has run on machines.** The price is 300 ms for a reader whose relay fails together with the log's leader and its next two choices.
@@ -77,7 +77,7 @@ That simulation has no limit on bytes, so it shows the wandering and not the col
 | Seen here | So |
 |---|---|
 | Starting the machines took 4 minutes, and copying a program of 175 MB 4 more | Copy it compressed |
-| The world took 7.5 minutes. For six of them the three replicas of the room of 80,000 members were the only full stores | That is 125 core-hours on 1,000. Make it before most workers are added |
+| The world took 7.5 minutes. The forked rooms, one of which has 80,000 members, took five of them. In one sample only three stores were full | That is 125 core-hours on 1,000. Make it before most workers are added |
 | First syncs took 110 s, with the log's leader full and the other machines 40% busy | The beats should shorten that |
 | Parent relays sent 27 MB/s, the log's leader 25 to 30, and a relay with five workers 19 | No more than seven workers for a relay. A parent should have three children, not four. Give the log and the parents the quickest machines |
 | Leads of partitions moved 2.4 times a second at the peak | See whether the stricter rule for handovers ends that |

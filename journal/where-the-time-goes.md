@@ -6,15 +6,15 @@ The target has 120 service cores and this run 220, so **it is the full load on m
 
 ## The table
 
-Shares of time are those of a role's mean machine over the whole phase: **computing** is our code, **sending** is our system calls and the tunnel, and **stolen** is what the host took. No store waited for its disk for more than 2% of the time.
+Shares of time are those of a role's mean machine over the whole phase: **computing** is our code, **sending** is our system calls and the tunnel, and **stolen** is what the host took. The stores waited for their disks for 2% of the time at most.
 
 | Phase | The limit | Half | 90% | 99% | The last | Workers: computing, sending, stolen, idle, % | Stores: the same | Why the last were last |
 |---|---|---|---|---|---|---|---|---|
 | A start, until each store is healthy | 1 s | 4.9 s | 5.5 | 6.2 | 6.2 | | | No tail |
 | A message at half the peak | 17 ms | 89 ms | 218 | 373 | 823 | 11, 29, 1, 59 | 17, 26, 2, 53 | Not traced |
 | **A message at the peak** | 17 ms | **145 ms** | 440 | **2,310** | 22,151 | 20, 41, 3, 36 | 22, 33, 5, 39 | **Waiting for a few stores.** Writes are as late as deliveries, and all slices have the same p99, of 2.3 to 2.8 s. The four latest stores had delays of 320 to 900 ms, and no worker over 92. They had the usual speed and work, lost 3 to 10% to their hosts, and leads moved 2.4 times a second |
-| A merge of 20,000 members, from its commit | 1.5 s | 2.0 s | 3.6 | 4.4 | 9.2 for the slowest response | 22, 43, 5, 30 | 22, 32, 7, 38 | Not traced. The slowest simulators lost 27 to 41% to their hosts |
-| One write wakes 200,000 polls | 0.12 s | 0.23 s | 0.47 | 1.2 | 16.6 | 23, 43, 5, 30 | 21, 32, 6, 41 | One simulator's host stole most of its core for seconds |
+| A merge of 20,000 members, from its commit, on 16 devices | 1.5 s | 2.0 s | 3.6 | 4.4 | 9.2, of all 3,000 | 22, 43, 5, 30 | 22, 32, 7, 38 | Not traced. The slowest simulators lost 27 to 41% to their hosts |
+| One write wakes 200,000 polls | 0.12 s | 0.23 s | 0.47 | 1.2 | 16.6 | 23, 43, 5, 30 | 21, 32, 6, 41 | Probably the hosts, which took 25 to 46% from the slowest simulators, and most of one's core for 11 s |
 | A message as the log's leader dies | 0.5 s | 0.65 s | 1.6 | 3.8 | 256 | | | **A fault of ours:** relays lost their bodies, and never recovered. The later deaths were played in that state, so they are left out |
 | A restart of everything, until a device polls again | 4 s | 55 s | 132 | 172 | 180, where it is given up | 23, 48, 16, 14 | 29, 41, 18, 13 | **More work, and waiting for the stores.** A device that has waited longer has more rooms to read, and the stores refused 63,000 reads a second |
 
