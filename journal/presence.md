@@ -89,3 +89,8 @@ explanations are inferred, since this workload has not been played again with th
 
 At this scale a worker takes in 83 changes a second. In all of Tern it would be 1,000, and the table twelve times as large. That has not been
 run, and 400 workers have been played only in the crate's test.
+
+A small play with the corrected simulator had a debug build, three workers and 400 devices, each account changing every 20 s. With no fault, the
+slowest of 12,222 changes took 3.0 s. With a worker killed and restarted, nobody was shown offline, but p99 was 9.6 s and the slowest 14.1 s. So
+some of the large runs' tail was real. The likely cause is that a device which moves lingers at its old worker for 10 s, where its `online`
+outranks the `unavailable` that it now says elsewhere. That has not been confirmed or mended.
