@@ -67,8 +67,9 @@ A large cluster now always has beats, and a leader that its own work fills stays
 - The log's leader was already sending 25 to 30 MB/s, which is all that such a machine can. More readers made it late, it handed over nine times in 40 s, and each handover moved more readers.
 - A reader returned only if the planner found room at its first choice, which we think none then had.
 
-Now a reader whose trials were all held gives its relay another 300 ms, once for each ask, and one on a spare always goes back. In the seeded simulation, with the leader dying every 3.5 s, 4% of the bodies were fetched before, and under 2% after.
-That simulation has no limit on bytes, so it shows the wandering and not the collapse. **None of these three fixes has run on machines.** The price is 300 ms for a reader whose relay fails together with the log's leader and its next two choices.
+Now a reader whose trial was itself held for 100 ms gives its relay another 300 ms, once for each ask, and one on a spare always goes back. In the seeded simulation, with the leader dying every 3.5 s, 4% of the bodies were fetched before, and under 2% after.
+That simulation has no limit on bytes, so it shows the wandering and not the collapse. **None of these three fixes has run on machines.** The price is 300 ms for a reader whose relay fails together with the log's leader.
+Our first rule went by how long the trouble had lasted. A second reader saw that it took hung relays for a silent log, and so doubled that failover.
 
 **After a restart of everything, half of the devices polled again within 55 s, and the rest took up to 180.** The cluster was already behind when it restarted. The stores answered 80,000 reads a second, three for each changed room and device, and refused 63,000 more.
 

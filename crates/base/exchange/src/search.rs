@@ -4,7 +4,7 @@
 //! ask. It moves only to one that has answered much sooner than its line does. A source holds a
 //! trial until it can answer, so nobody polls for a new leader, and a slow log gets no more work.
 //!
-//! If no source answered for a while, the trouble was with the log. A relay then gets time to pass the
+//! If a trial was held too, the trouble was with the log. A relay then gets time to pass the
 //! log's answer on, or its readers would all go to whichever source had it first.
 //!
 //! A relay that still answers in time may say that it is slow. The node then tries its other sources
@@ -19,8 +19,8 @@ use crate::LineId;
 
 /// A line whose oldest ask is this old is in trouble.
 const SLOW: Duration = Duration::from_millis(300);
-/// By then a source in another zone has answered a trial, unless the log itself is silent.
-const WIDESPREAD_AFTER: Duration = Duration::from_millis(100);
+/// A trial that has taken this long was waiting for the log.
+const HELD_AFTER: Duration = Duration::from_millis(100);
 const BETWEEN_TRIALS: Duration = Duration::from_millis(40);
 /// By then an ordinary failover of the log would be over.
 const SPARES_AFTER: Duration = Duration::from_millis(500);
@@ -67,7 +67,7 @@ pub struct Search {
     leader: Option<String>,
     trials: Vec<Trial>,
     trouble: Option<Trouble>,
-    /// When a trial last showed that the log answers again, after a silence of all sources.
+    /// When a trial last showed that the log answers again.
     log_returned_at: Option<Instant>,
     /// Before this, the first choice is not tried beside a line that works.
     return_at: Option<Instant>,
@@ -239,10 +239,9 @@ impl Search {
     /// Ends a trial that has had its answer. Returns whether it has become the node's line.
     pub fn answered(&mut self, line: LineId, need: Need, now: Instant) -> bool {
         let Some(trial) = self.take_trial(line) else { return false };
-        let were_all_silent =
-            self.trouble.as_ref().is_some_and(|it| it.began + WIDESPREAD_AFTER <= now);
+        let was_held = self.trouble.is_some() && trial.opened + HELD_AFTER <= now;
         // Once for each ask, so that a relay which has failed too is left next time.
-        if were_all_silent && self.is_on_node() && self.log_returned_at < need.waiting_since {
+        if was_held && self.is_on_node() && self.log_returned_at < need.waiting_since {
             (self.log_returned_at, self.trouble) = (Some(now), None);
             self.dropped.push(line);
             self.drop_trials();

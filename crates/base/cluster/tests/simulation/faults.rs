@@ -21,6 +21,8 @@ pub enum Faults {
     StallingRelays,
     /// Only the log's leader fails, so no other node has a reason to leave its relay.
     DyingLeaders,
+    /// All relays hang at once, so that only spare sources answer.
+    HangingRelays,
 }
 
 impl World {
@@ -29,6 +31,7 @@ impl World {
         let (lasts_ms, next_ms) = match self.faults {
             Faults::Overlapping => (self.rng.random_range(50..4000), self.rng.random_range(0..600)),
             Faults::StallingRelays => return self.stall_a_relay(),
+            Faults::HangingRelays => return self.hang_all_relays(),
             _ => (2500, 3500),
         };
         let until = self.now + Duration::from_millis(lasts_ms);
@@ -57,6 +60,12 @@ impl World {
         let nth = (self.now.as_nanos() / turn.as_nanos()) as usize % self.shape.relays;
         self.pause(LOGS + self.shape.stores + nth, self.now + STALL);
         turn
+    }
+
+    fn hang_all_relays(&mut self) -> Duration {
+        let (first, until) = (LOGS + self.shape.stores, self.now + Duration::from_millis(2500));
+        (first..first + self.shape.relays).for_each(|relay| self.pause(relay, until));
+        Duration::from_secs(10)
     }
 
     fn cut_from_source(&mut self, victim: usize, until: Duration) {

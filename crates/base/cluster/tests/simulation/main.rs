@@ -169,6 +169,14 @@ fn a_failover_of_the_log_leaves_the_tree_of_relays_as_it_was() {
     }
 }
 
+#[test]
+fn relays_that_all_hang_are_not_taken_for_a_silent_log() {
+    let mut world = World::new(FLAT, Faults::HangingRelays, 1);
+    world.network.loss = 0.0;
+    let judge = world.play(Duration::from_secs(6));
+    assert!((800..1200).contains(&judge.slowest_write.as_millis()), "{judge}");
+}
+
 /// Each worker wants a third of the commits, whose parcels take some 25 bytes here.
 #[test]
 fn a_relay_sends_its_workers_only_stubs_of_what_they_do_not_want() {
