@@ -5,7 +5,7 @@ This replaces the rate in [the first queue](one-queue-by-own-delay.md). [Overloa
 **Problem.** With slow spells, `fleet local --uneven` had a p99 of 36 to 41 s and writes of 75 to 100 s, and broke Prompt. Release 0.5.0 had a p99 of about 1 s.
 At three times the peak, the same build refused writes while a third of its cores were idle.
 
-**Every run below is a single one, on 16 or 32 cores of a machine that was also building, at a load average of 100 to 290.** Trust the counts and the order of events more than the times.
+**Every run below is a single one, on 16 or 32 cores of a machine that was also building, at a load average of 25 to 290.** Trust the counts and the order of events more than the times.
 
 ## The trace
 
@@ -45,8 +45,10 @@ Two mistakes of ours showed only in a cluster.
 | Rounds alone | 8 workers, 4 stores, 16 cores | About 50% | 121 | 0.35 | Never |
 | The same | The same | About 80% | 971 | 4.2 | Never |
 | `681b52eb`: also the loop's wait, and priced moves | 12 workers, 6 stores, 32 cores | About 60% | 1,499 | 18.2 | 11 times |
+| `c746ca53`, with the rule for disks and the polls' wait as delay | The same, at a load average of 25 to 85 | About 60% | 295 | 2.01 | Never |
 
 The first row and the next two differ in their layout, so they do not show what rounds gain by themselves. The last two causes in the trace were found in the fourth run.
+The fifth had a quieter machine too, and no command changed threads in it. Its worst seconds came when a store handed its lead to one that had a lead already, and while a leader of the log that had lost half of its machine kept the lead for 28 s.
 
 ## Overload
 
@@ -56,6 +58,7 @@ A third of lived-in Tern's twelfth played on four cores, which carried about 2.7
 |---|---|---|---|---|---|
 | Rounds alone | 10 times the peak, 30 s | 1,498; 1,411 | 176,000; 2.1 | 1.2 | 7 times |
 | Also the loop's wait and the throttle | 9 times, 25 s | 1,686; 1,469 | 70,000; 5.5 | 0.75, and mostly under 0.03 | 201 times |
+| The last build of the table above, on a quiet machine, where it carried about 5 times the peak | 10 times, 20 s | 2,969; 1,703 | 82,000; 0.9, and 0.16 at p90 | Not read | Never |
 
 Goodput holds. In the second run the simulator was 950 ms late, and the old planner moved up to 1,700 shards at once. It showed that the backlog had only moved into the loop's list of requests,
 where each request waited twice for half of a batch, and moved devices' polls waited with them. Responses, requests and polls now have a batch each in every pass.
