@@ -32,7 +32,7 @@ worker still lists `previews/` four times a day, so that pictures go after it ha
 | Failures | It needs no partition but for the token. A failed media store costs the picture. A restore has nothing to take back |
 | Rehearsals | It asks the outlet before each fetch, and the sweep runs only in the real server |
 | Size | The manual's table of limits. The store holds nine days of at most 2 GiB for each worker, and their thumbnails |
-| Upgrades | Nothing is sent between nodes. A worker of 0.5.0 answers 404, also for a picture |
+| Upgrades | They begin at the finalize, since a worker of 0.5.0 would not find the pictures |
 | Moves | Synapse's cached previews are not imported |
 
 The guard is tested as a pure function. The fetcher is tested against two servers of the test's own, of which one is allowed, with names that

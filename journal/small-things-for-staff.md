@@ -47,7 +47,7 @@ Each was built so that it costs nothing while it is unused.
 | Failures | It fails if one of the user's partitions does, and is never short in silence | A reservation outlasts a restore | A restore copies the row with its device, but not the later messages or one-time keys |
 | Rehearsals | Nothing leaves | As any upload | Other servers are told through the queue |
 | Size | 100 a page, from each room's newest 65,536 alerts | Nothing is stored. 32 downloads of one asker wait at a time | One for an account, with 256 KiB of data. Its inbox counts against the senders' quotas |
-| Upgrades | After the finalize | At once. A store of 0.5.0 counts a retry twice | After the finalize |
+| Upgrades | After the finalize | After the finalize | After the finalize |
 | Moves | Imported rooms have alerts like any other | Synapse's reservations are dropped | Not imported. The client makes a new one |
 
 These are medians of 20 calls in ms, on `halyard serve` at `681b52eb`, on four cores of a very busy machine. The large server is that of

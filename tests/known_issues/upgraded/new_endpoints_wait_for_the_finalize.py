@@ -41,13 +41,18 @@ async def main() -> list[str]:
         async def are_served() -> bool:
             return await statuses() == [200] * len(requests)
 
+        async def reserve() -> int:
+            return (await request(ann.session, "POST", f"{ann.url}/_matrix/media/v1/create", ann.token, {})).status
+
         assert await statuses() == [404, 404, 403, 200, 403, 200, 200]
+        assert await reserve() == 404
         commands = [["disk"], ["notice", "--all", "Hello"], ["accounts", "add-email", "ann", "ann@a.test"]]
         for words in commands:
             code, said = await site.admin(*words)
             assert code == 1 and "finalize" in said, said
         await site.must("finalize")
         assert await eventually(are_served, 30, 0.2)
+        assert await reserve() == 200
         for words in commands:
             await site.must(*words)
         found = (await ask(*requests[0])).body["search_categories"]["room_events"]

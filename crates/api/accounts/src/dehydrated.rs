@@ -31,11 +31,8 @@ pub fn routes() -> Routes {
     Routes::new().ruma(put).ruma(get).ruma(delete).ruma(get_events).ruma(post_events)
 }
 
-/// Clients take this error for a server that lacks the feature.
 fn require_format(ctx: &Ctx) -> Result<()> {
-    let advice = "Devices can be dehydrated once the server's operator has finalized its upgrade";
-    let is_served = ctx.cluster.format() >= DEHYDRATION_SINCE;
-    is_served.then_some(()).ok_or_else(|| Error::refused(404, "M_UNRECOGNIZED", advice))
+    ctx.require_format(DEHYDRATION_SINCE, "Devices can be dehydrated")
 }
 
 fn none_stored() -> Error {

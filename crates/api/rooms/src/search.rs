@@ -94,10 +94,7 @@ async fn search(ctx: Ctx, request: Repeatable<Client<Search>>) -> ApiResult<Json
     let Some(criteria) = Criteria::parse(request.json()?, batch.as_deref())? else {
         return Ok(JsonReply(Response { search_categories: BTreeMap::new() }));
     };
-    if ctx.cluster.format() < SINCE {
-        let advice = "Search begins to work when the server's operator has finalized its upgrade";
-        return Err(Error::refused(404, "M_UNRECOGNIZED", advice).into());
-    }
+    ctx.require_format(SINCE, "Search begins to work")?;
     let Found { mut hits, count } = find(&ctx, &user, &criteria).await?;
     let has_more = hits.len() > criteria.limit;
     hits.truncate(criteria.limit);

@@ -343,6 +343,20 @@ async fn a_worker_that_answers_without_pause_and_keeps_up_refuses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stall_leaves_no_wait_behind_on_a_node_with_nothing_to_do() {
+    let node = Node::behind(MS);
+    let stall = async {
+        sleep(1000 * MS).await;
+        node.gate.note_line(0, 1);
+        sleep(500 * MS).await;
+        node.gate.note_line(1, 0);
+    };
+    let (outcomes, ()) = tokio::join!(node.offer(0..15, 700, user, async || ()), stall);
+    assert_eq!(served(&outcomes), 15 * 700);
+    assert_eq!(slowest(&outcomes[5 * 700..]), Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_host_takes_half_of_its_time_still_uses_the_other_half() {
     for every in [50 * MS, 200 * MS] {
         let node = Node::behind(10 * MS);
