@@ -41,7 +41,9 @@ async def each_once(cluster: Cluster, people: Any, request_of: Any) -> None:
             subprocess.run(
                 ["taskset", "-apc", ",".join(map(str, CPUS[:1] if pid in slow else CPUS[1:3])), str(pid)], check=False, capture_output=True
             )
-        hogs += [subprocess.Popen(["taskset", "-c", str(CPUS[0]), sys.executable, "-c", "while True: pass"]) for _ in range(8)]
+        # The kernel may share a core out by session, and the eight would then count as one.
+        hog = ["taskset", "-c", str(CPUS[0]), sys.executable, "-c", f"import os\nwhile os.getppid() == {os.getpid()}: pass"]
+        hogs += [subprocess.Popen(hog, start_new_session=True) for _ in range(8)]
 
         async def act(it: Any) -> None:
             await asyncio.sleep(random.uniform(2, 30))
@@ -52,6 +54,6 @@ async def each_once(cluster: Cluster, people: Any, request_of: Any) -> None:
         for process in crowds + hogs:
             process.kill()
             process.wait()
-    if not CONTROL and sum(it.status != 200 for it in people) < 40:
-        raise RuntimeError("too few were refused, so there was no real overload")
+    if not CONTROL and (refused := sum(it.status != 200 for it in people)) < 40:
+        raise RuntimeError(f"only {refused} were refused, so there was no real overload")
     await asyncio.sleep(15)

@@ -13,6 +13,7 @@ With --control the disk has 2 GiB.
 
 import asyncio
 import os
+import re
 import secrets
 import shutil
 import subprocess
@@ -49,7 +50,9 @@ async def main() -> list[str]:
                 await asyncio.sleep(seconds)
                 with clock(day * DAY):
                     status = (await site.admin("status"))[1]
-                problems = [line for line in status.splitlines() if "archive" in line]
+                # Every status says how recent the archive is, and this one also that the clock has jumped.
+                usual = re.compile(r"The archive holds everything up to \d+ s ago\.$|The archive's expiry is up to \d+ hours behind")
+                problems = [line for line in status.splitlines() if "archive" in line and not usual.search(line)]
                 print(f"day {day}: {shutil.disk_usage(archive).free >> 20} MiB free", *problems)
                 return " ".join(problems)
 
