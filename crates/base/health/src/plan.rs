@@ -206,7 +206,9 @@ impl Plan<'_> {
             return false;
         };
         let is_in_step = self.booked(to) <= 0 || units < self.room(to);
-        let most = holder.busy.min(holder.busy_lately).max(AT_EASE);
+        // What can leave again at once may take all the room there is.
+        let at_ease = if self.planner.is_hasty { COMFORTABLE } else { AT_EASE };
+        let most = holder.busy.min(holder.busy_lately).max(at_ease);
         let is_still_held = taker.delay > holder.delay.max(HELD);
         // If both have been slow, it is best that neither has more than its part.
         let is_fairer = self.booked(to) == 0

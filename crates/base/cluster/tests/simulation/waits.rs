@@ -43,13 +43,12 @@ fn a_busy_cluster_does_everything_once_a_beat_and_has_one_steady_state() {
     }
 }
 
-/// A known issue: in a short run, its few slowest entries can take the p99 past the 29 ms of the test above.
+/// In a short run its few slowest entries decide the p99.
 #[test]
-fn over_four_seconds_the_smallest_cluster_can_miss_its_p99_by_a_millisecond() {
+fn over_four_seconds_the_smallest_cluster_keeps_its_p99_too() {
     let judges = [1, 2, 3, 4].map(|seed| play(SMALL, 3000.0, 4, seed));
-    judges.iter().for_each(|judge| assert_on_beat(judge, 12, 15, 30));
+    judges.iter().for_each(|judge| assert_on_beat(judge, 12, 15, 29));
     assert!(judges.iter().all(|it| it.wait_ms(50).abs_diff(judges[0].wait_ms(50)) <= 1));
-    assert_eq!(judges.iter().filter(|judge| judge.wait_ms(99) > 29).count(), 1);
 }
 
 /// The same load as above, but from devices that would each have to wait for a beat.
