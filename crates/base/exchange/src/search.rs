@@ -250,7 +250,11 @@ impl Search {
         let lag = need.waiting_since.map_or(Duration::ZERO, |since| now - since);
         let is_wanted = lag >= SLOW || self.is_better(&trial, now);
         let Trial { source, opened, load, .. } = trial;
-        if self.line.is_some() && !(is_wanted && 2 * (now - opened) <= lag.max(SLOW)) {
+        // A trial takes up to three trips, which at the peak can be longer than half of `SLOW`. A spare must
+        // be left all the same.
+        let leaves_spare = lag < SLOW && self.line.as_ref().is_some_and(|(_, on)| on.is_spare);
+        let longest = if leaves_spare && !source.is_spare { 2 * SLOW } else { lag.max(SLOW) / 2 };
+        if self.line.is_some() && !(is_wanted && now - opened <= longest) {
             self.dropped.push(line);
             return false;
         }
