@@ -27,6 +27,8 @@ resync passed if the device's first sync had begun while the cluster was still s
 These verdicts are for a plain release build of `681b52eb`. Every play ran twice with different seeds, on a machine that was also
 building. The first run of each had no zones, by the mistake [below](#the-recorders-own-mistakes), and of `nodes` only the
 zones' faults were played again. The flood of one room was added last and played by itself, because no other play had drawn a 429.
+Once the recorder was final, `nodes`, `recoveries`, `upgrade` and that flood were played again and held, the flood with 14,061
+refusals. The rest of `storms`, and `lies`, were not played again.
 
 | Promise | What the rules require | Verdict |
 |---|---|---|
@@ -57,17 +59,24 @@ zones' faults were played again. The flood of one room was added last and played
 
 ### Times
 
-These are single runs on 16 cores, above all other work. The single faults had no zones, and each zone's fault was played twice.
+These are single runs on 16 cores, above all other work. The first figure is from a busy machine, where the single faults had no
+zones and the client still repeated requests unrecorded. For a zone it is the worse of two. The second is from the final recorder
+on a nearly idle machine. Few messages are under way at any moment, so a run can miss a short stall.
 
 | Fault | The slowest delivery, s | The slowest message's acknowledgement, s |
 |---|---|---|
-| None, or a rolling restart | 0.17, 0.23 | 0.14, 0.16 |
-| A sync node is killed, paused, or cut off | 0.50, 0.21, 1.81 | 0.23, 0.08, 1.77 |
-| The log's leader, a partition's leader or a relay is killed | 0.34, 0.25, 0.19 | 0.34, 0.19, 0.12 |
-| A leader is paused | 0.56 | 0.28 |
-| A zone is killed | 0.36, 0.14 | 0.43, 0.07 |
-| A zone is paused | 1.04, 0.56 | 0.06, 0.37 |
-| A zone is cut off | 1.33, 1.27 | 1.24, 0.32 |
+| None | 0.17, 0.06 | 0.14, 0.03 |
+| A rolling restart | 0.23, 0.06 | 0.16, 0.03 |
+| A sync node is killed | 0.50, 0.07 | 0.23, 0.05 |
+| A sync node is paused | 0.21, 1.04 | 0.08, 0.43 |
+| A sync node is cut off | 1.81, 1.58 | 1.77, 0.03 |
+| The log's leader is killed | 0.34, 0.07 | 0.34, 0.30 |
+| A partition's leader is killed | 0.25, 0.07 | 0.19, 0.03 |
+| A leader is paused | 0.56, 0.07 | 0.28, 0.03 |
+| A relay is killed | 0.19, 0.06 | 0.12, 0.02 |
+| A zone is killed | 0.36, 0.06 | 0.43, 0.02 |
+| A zone is paused | 1.04, 1.01 | 0.37, 0.73 |
+| A zone is cut off | 1.33, 1.23 | 1.24, 0.14 |
 
 A node that is cut off still answers clients, so it is passed over only once it has missed the log for 1.5 s. That leaves little of the 2 s.
 
