@@ -33,6 +33,8 @@ impl Address {
         let is_sound = text.split_once('@').is_some_and(|(name, domain)| {
             name.len() <= Self::MOST_NAME_BYTES
                 && is_dotted(name, "!#$%&'*+-/=?^_`{|}~")
+                // In a header, that begins an encoded word.
+                && !name.contains("=?")
                 && is_dotted(domain, "-")
         });
         if !is_sound || text.len() > Self::MOST_BYTES {
@@ -46,10 +48,12 @@ impl Address {
     }
 
     /// Matrix takes `ß` and `ss` for the same, which capitals make them. A mail server may not, so mail
-    /// goes only to an address as it was confirmed, and never to another with its id.
+    /// goes only to an address as it was confirmed, and never to another with its id. Domains that
+    /// differ so can have different owners, and are kept apart.
     pub fn id(&self) -> AddressId {
-        let folded = self.0.to_uppercase().to_lowercase();
-        AddressId(blake3::hash(format!("email {folded}").as_bytes()).to_string())
+        let (name, domain) = self.0.split_once('@').unwrap_or((&self.0, ""));
+        let name = name.to_uppercase().to_lowercase();
+        AddressId(blake3::hash(format!("email {name}@{domain}").as_bytes()).to_string())
     }
 }
 
@@ -184,6 +188,7 @@ mod tests {
             "ann\u{202e}@a.org",
             "ann\u{85}x@a.org",
             "ann\0@a.org",
+            "=?utf-8?q?x=40y?=@a.org",
         ];
         for typed in odd.into_iter().chain(long.iter().map(String::as_str)) {
             assert!(Address::parse(typed).is_err(), "{typed:?}");
@@ -195,5 +200,7 @@ mod tests {
         let [sharp, plain, other] =
             ["Strauß@a.org", "strauss@A.org", "straus@a.org"].map(|it| Address::parse(it).unwrap());
         assert!(sharp.id() == plain.id() && sharp != plain && plain.id() != other.id());
+        let id = |typed| Address::parse(typed).unwrap().id();
+        assert!(id("a@maıl.org") != id("a@mail.org") && id("a@strauß.de") != id("a@strauss.de"));
     }
 }

@@ -14,7 +14,9 @@ use crate::{
 };
 
 fn message_in(content: &Json) -> Option<String> {
-    Some(content.parse::<Value>().ok()?["status_msg"].as_str()?.to_owned())
+    let text = content.parse::<Value>().ok()?["status_msg"].as_str()?.to_owned();
+    // A client can also write this account data itself.
+    (text.len() <= halyard_presence::MOST_MESSAGE_BYTES).then_some(text)
 }
 
 impl<B: Backend> Worker<B> {
