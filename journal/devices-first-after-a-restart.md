@@ -31,6 +31,11 @@ Hardly anything then changes while devices wait, so a device costs its load and 
 The price is that nobody can send in that time, and that typing, receipts and markers are refused. Logins, logouts, keys, state and other servers' transactions are not held.
 The hold needs 256 devices that have a token and wait for a load, within a minute of the worker's start. It goes on only while 32 are served in each 2 s, so the users of a dead partition hold up nobody, and it lasts a minute at most.
 
+## What it gained
+
+In one run of `d0aafff0` on a quiet machine, with 10 rooms each, all polled again after 22.5 s. The slowest write took 37 s, since clients that had been refused backed off, and Prompt broke five times, which we have not traced.
+That is not the gain of this change alone: the 102 s above were with 30 rooms, the 90 s on a busy machine, and both with dearer workers.
+
 ## What a cold start still costs
 
 A load looks at each of a user's rooms, and a user with rules of their own needs one count at each room's first message. Each partition also scans its users once, for its roster.

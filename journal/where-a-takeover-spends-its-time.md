@@ -55,3 +55,17 @@ shards without need, had left it too many. The slices' cores were full too, sinc
 
 When a paused zone returns, its workers fetch the bodies of all that they missed, 36,000 after 15 s. With the followers' catching up that nearly fills the stores for a second, and the p99 of the return was 137 and 285 ms.
 Such a worker could drop its cache and copy it again, but only if it knows that its shards have another warm holder, which it reads last.
+
+## A second run
+
+`d0aafff0` has cheaper workers, the calmer planner, the closed race and the shared cores. One run with 10 rooms, on a host that held the machine back a little. No poll stayed with the lost zone, and no promise broke.
+
+| Seconds after the fault | Killed | Paused | Cut off |
+|---|---|---|---|
+| New leaders | 0.38 | 0.38 | 0.38 |
+| The checks have failed | 0.67 | 0.80 | 0.75 |
+| The last connection is open again | 0.67 | 1.36 | 1.36 |
+| 99 in 100 have their first answer | 1.16 | 2.10 | 2.63 |
+| The slowest delivery; the slowest write | 1.17; 0.74 | 2.15; 1.83 | 2.72; 2.21 |
+
+The workers' cores are still full from the mark-down to the last answer. In the cut, the lost zone's own workers filled their cores too, as they refused their parked polls.
