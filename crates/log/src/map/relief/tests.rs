@@ -182,6 +182,17 @@ fn passing_spells_that_workers_can_carry_are_not_chased() {
 }
 
 #[test]
+fn deeper_passing_spells_move_each_workers_shards_at_most_away_and_back() {
+    let mut world = World::settled([1.0; WORKERS]);
+    let pass_on = |world: &mut World, second: u32| {
+        world.speeds = [1.0; WORKERS];
+        world.speeds[(second / 10) as usize % WORKERS] = 0.5;
+    };
+    let swaps = swaps(&mut world, 120, pass_on);
+    assert!(swaps <= 12 * 2 * 4096 / WORKERS, "{swaps}");
+}
+
+#[test]
 fn a_spell_that_is_too_much_moves_only_its_workers_shards_once_and_slows_no_taker() {
     let mut world = World::settled([1.0; WORKERS]);
     let (before, places) = (world.owned(), world.deal());
