@@ -13,8 +13,11 @@ use halyard::{
 use halyard_model::Role;
 use tokio::runtime::Runtime;
 
+mod allocator;
+mod lab;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -98,6 +101,7 @@ async fn run(cli: Cli, threads: Arc<Threads>) -> Result<ExitCode> {
             }
         }
         Command::Node { config } => {
+            lab::start(&config);
             let config = Config::load(&config)?;
             // A worker's bursts are long, and its reports would count a resting thread as busy.
             let _rest = (!config.node.has(Role::Sync)).then(|| threads.let_rest()).transpose()?;

@@ -141,6 +141,7 @@ impl Routes {
                 method: X::Request::METHOD,
                 path: path.to_owned(),
                 body_limit: X::BODY_LIMIT,
+                is_signal: crate::admission::is_signal::<X::Request>(),
                 tally: Arc::new(Tally::new(&X::Request::METHOD, path)),
                 handle: Arc::new(move |ctx, incoming| {
                     Box::pin(async move { body_of(handle(ctx, incoming).await?).await })

@@ -2,7 +2,7 @@
 //!
 //! It takes only a request that is whole, plain and small. Any other goes the long way, to the same handler.
 
-use std::{any::TypeId, pin::Pin, sync::Arc};
+use std::{any::TypeId, pin::Pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Method, StatusCode, header::AUTHORIZATION};
@@ -14,6 +14,9 @@ use crate::{
     ApiResult, Connection, Ctx, Incoming, Refusal, Tally, access_token, admission::is_signal,
     body::Charge,
 };
+
+/// Typing, receipts and markers are most of the writes, and nobody waits for them.
+const SIGNALS_GATHER: Duration = Duration::from_millis(100);
 
 pub(crate) type Handling = Pin<Box<dyn Future<Output = ApiResult<Bytes>> + Send>>;
 
@@ -30,6 +33,7 @@ pub(crate) struct Shortcut {
     pub method: Method,
     pub path: String,
     pub body_limit: usize,
+    pub is_signal: bool,
     pub tally: Arc<Tally>,
     pub handle: Arc<dyn Fn(Ctx, Incoming) -> Handling + Send + Sync>,
 }
@@ -96,6 +100,9 @@ impl Call<'_> {
     ) -> Result<Bytes, Refusal> {
         let (arrived, shortcut) = (Instant::now(), self.shortcut);
         self.incoming.connection = Some(connection);
+        if shortcut.is_signal && halyard_cluster::lab::on(2) {
+            ctx.cluster.gather(SIGNALS_GATHER).await;
+        }
         let answer = match (shortcut.handle)(ctx.clone(), self.incoming).await {
             Ok(body) => Ok(body),
             Err(error) => Err(Box::pin(error.into_refusal_by(arrived, hung_up)).await),

@@ -5,7 +5,7 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use halyard_model::{Epoch, Error, Frontier, Hint, Membership, PartitionId, Position, Result};
 use halyard_protocol::push::{Badge, StoredPusher};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -27,6 +27,9 @@ const EVENTS_A_PAGE: u32 = 20;
 const EVENTS_HELD: u32 = 64;
 /// Receipts within this time share one notification of the lower counts.
 const RECOUNT_WITHIN: Duration = Duration::from_secs(3);
+
+/// A phone takes far longer to show a notification.
+const GATHERING: Duration = Duration::from_millis(200);
 
 struct Task<'a> {
     reader: Reader<'a>,
@@ -323,11 +326,19 @@ impl<'a> Task<'a> {
     /// Waits until something is due.
     async fn rest(&self) {
         self.reader.watcher.set_resting(true);
-        let woken = self.reader.watcher.wake.notified();
-        match self.recount_by {
-            Some(deadline) => drop(timeout_at(deadline, woken).await),
-            None => woken.await,
+        let woken = || self.reader.watcher.wake.notified();
+        if woken().now_or_never().is_some() {
+            return;
         }
+        match self.recount_by {
+            Some(deadline) => drop(timeout_at(deadline, woken()).await),
+            None => woken().await,
+        }
+        if halyard_cluster::lab::on(3) {
+            self.reader.shared.ctx.cluster.gather(GATHERING).await;
+        }
+        // The next round takes all that has become due meanwhile.
+        woken().now_or_never();
     }
 
     fn advance(&mut self, cursor: Position) {

@@ -166,7 +166,7 @@ impl Connection {
     }
 
     pub fn count_response(&self) {
-        if self.server.ctx.worker.count_response() {
+        if self.server.ctx.worker.count_response() && !halyard_worker::lab::on(9) {
             self.socket.delay_next_ack();
         }
     }
@@ -244,6 +244,12 @@ impl Visited for Connection {
             if matches!(self.stage, Stage::AwaitsRequest) {
                 sync.prefetch();
             }
+        }
+    }
+
+    fn prefetch_beyond(&self, depth: usize) {
+        if let (Stage::Polls(_), Some(sync)) = (&self.stage, &self.sync) {
+            sync.poller.prefetch_beyond(depth);
         }
     }
 

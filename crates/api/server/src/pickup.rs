@@ -61,6 +61,10 @@ pub struct Place {
 
 /// The first pickup after `now`, given the next beat.
 pub fn next_pickup(now: Instant, beat: Instant, period: Duration) -> Option<Instant> {
+    if halyard_worker::lab::on(1) {
+        let lead = Duration::from_millis(3);
+        return [beat - lead, beat + period - lead].into_iter().find(|due| *due > now && lead * 2 <= period);
+    }
     let before = |beat| LEADS.iter().filter(move |it| **it * 2 <= period).map(move |it| beat - *it);
     [beat, beat + period].into_iter().flat_map(before).find(|due| *due > now)
 }

@@ -60,6 +60,8 @@ pub trait Visited: Send + Sized + 'static {
 
     fn prefetch(&self);
 
+    fn prefetch_beyond(&self, _depth: usize) {}
+
     /// Does what it can, and may add one response to `batch`.
     fn visit(&mut self, cx: &mut Context<'_>, batch: &mut Batch) -> Poll<Self::Exit>;
 
@@ -171,7 +173,9 @@ impl<T> Listed<T> {
         let overdue =
             if now - self.held_since > LONGEST_HOLD { held.len().min(rest / 2) } else { 0 };
         let answers = take(woken, overdue);
-        take(held, 0);
+        if !(halyard_worker::lab::on(1) && rest < MOST_RESPONSES && overdue == 0) {
+            take(held, 0);
+        }
         take(requests, 0);
         self.timed.wait(now, answers, woken.len())
     }
@@ -196,7 +200,12 @@ fn serve<T: Visited>(rows: &[Arc<Row<T>>], batch: &mut Batch) {
     rows.iter().take(AHEAD).for_each(|row| prefetch::<Row<T>>(row));
     for (nth, row) in rows.iter().enumerate() {
         rows.get(nth + AHEAD).inspect(|row| prefetch::<Row<T>>(row));
-        if let Some(soon) = rows.get(nth + AHEAD / 2) {
+        if halyard_worker::lab::on(7) {
+            rows.get(nth + 3).inspect(|it| it.content.lock().iter().for_each(T::prefetch));
+            for depth in [1, 2] {
+                rows.get(nth + 3 - depth).inspect(|it| it.content.lock().iter().for_each(|it| it.prefetch_beyond(depth)));
+            }
+        } else if let Some(soon) = rows.get(nth + AHEAD / 2) {
             soon.content.lock().iter().for_each(T::prefetch);
         }
         row.state.store(LISTED, SeqCst);

@@ -25,6 +25,7 @@
 
 mod beats;
 mod junction;
+pub mod lab;
 mod load;
 mod pace;
 mod syncs;

@@ -88,6 +88,9 @@ impl Load {
         if (steps - self.steps as f32).abs() > 0.9 {
             self.steps = steps.round() as u32;
         }
+        if self.steps > 0 && *crate::lab::PERIOD_MS > 0 {
+            return Duration::from_millis((*crate::lab::PERIOD_MS).into());
+        }
         STEP * self.steps
     }
 }

@@ -116,7 +116,11 @@ impl Destination {
                 // A server that has failed is not tried for this alone, or strangers would all be.
                 let due = aside.due().filter(|_| !has_failed);
                 tokio::select! {
-                    () = self.changed.notified() => {}
+                    () = self.changed.notified() => {
+                        if halyard_cluster::lab::on(4) {
+                            sender.cluster.gather(Duration::from_millis(200)).await;
+                        }
+                    }
                     () = self.is_up.notified() => has_failed = false,
                     () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
                         has_failed = self.offer_aside(sender, &mut aside, Blame::Failures).await.is_err();
@@ -150,6 +154,10 @@ impl Destination {
             }
             if !is_full && self.backlog().wanted().is_empty() {
                 sender.pace.rest(started).await;
+                if halyard_cluster::lab::on(4) {
+                    sender.cluster.gather(Duration::from_millis(200)).await;
+                    _ = futures::FutureExt::now_or_never(self.changed.notified());
+                }
             }
         }
     }

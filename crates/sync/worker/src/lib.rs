@@ -40,5 +40,6 @@ pub use halyard_answer::{
     Body, Dialect, Gaps, PageReader, UnreadState,
     sliding::{Dialect as SlidingDialect, Request as SlidingRequest, Selections},
 };
+pub use halyard_cluster::lab;
 pub use shared::Config;
 pub use worker::{Device, Worker};

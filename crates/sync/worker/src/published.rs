@@ -9,11 +9,13 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
+    task::Waker,
     time::Duration,
 };
 
 use arc_swap::{ArcSwap, Guard};
 use halyard_model::{Epoch, Error, Frontier, Position, Result};
+use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 
 use crate::Backend;
@@ -32,6 +34,15 @@ pub struct Published {
     /// The latest ticket of a poll that parked without a fence.
     parked_with: AtomicU64,
     parked: Notify,
+    awaiting: Mutex<Awaiting>,
+}
+
+/// Polls that have news, and lack only their fence.
+#[derive(Default)]
+struct Awaiting {
+    polls: Vec<(Ticket, Waker)>,
+    /// The latest ticket whose unhurried fence has ended, well or not.
+    ended: u64,
 }
 
 /// The number of the first ask to leave after a request arrived.
@@ -48,6 +59,7 @@ impl Published {
             fence_passed: AtomicU64::new(0),
             parked_with: AtomicU64::new(0),
             parked: Notify::new(),
+            awaiting: Mutex::default(),
         }
     }
 
@@ -96,6 +108,24 @@ impl Published {
         {
             _ = self.note_fence(newest, &fence).await;
         }
+        self.end_waits(ticket);
+    }
+
+    /// Also wakes it if the fence fails. Returns false, having done nothing, if either has happened.
+    pub fn wake_when_passed(&self, ticket: Ticket, waker: &Waker) -> bool {
+        let mut awaiting = self.awaiting.lock();
+        let waits = awaiting.ended < ticket.0;
+        if waits {
+            awaiting.polls.push((ticket, waker.clone()));
+            self.pass_later(ticket);
+        }
+        waits
+    }
+
+    fn end_waits(&self, upto: Ticket) {
+        let Awaiting { polls, ended } = &mut *self.awaiting.lock();
+        *ended = upto.0.max(*ended);
+        polls.extract_if(.., |(ticket, _)| ticket.0 <= upto.0).for_each(|(_, waker)| waker.wake());
     }
 
     pub fn has_passed(&self, ticket: Ticket) -> bool {
@@ -107,6 +137,7 @@ impl Published {
         self.reach(fence.epoch, fence.position).await?;
         if self.fence_passed.fetch_max(ticket.0, SeqCst) < ticket.0 {
             self.passed.notify_waiters();
+            self.end_waits(ticket);
         }
         Ok(())
     }

@@ -169,6 +169,7 @@ impl<B: Backend> Worker<B> {
 
     /// For a response that is ready to be written. Returns [`Self::is_in_bursts`].
     pub fn count_response(&self) -> bool {
+        crate::lab::count(0);
         self.0.bursts.count_response();
         self.is_in_bursts()
     }

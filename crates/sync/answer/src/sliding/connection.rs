@@ -118,6 +118,10 @@ impl Connection {
         }
     }
 
+    pub fn lists(&self) -> &[ListState] {
+        &self.lists
+    }
+
     /// Whether `request` asks for just what the last one did.
     pub fn is_repeated_by(&self, request: &Request) -> bool {
         self.shape == request.shape

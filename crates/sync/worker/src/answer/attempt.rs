@@ -28,6 +28,8 @@ const TO_DEVICE_PER_ANSWER: u32 = 100;
 
 pub enum Outcome {
     Answer(Body),
+    /// An answer that has left nothing untold, with its token.
+    Whole(Body, SyncToken),
     /// Nothing changed up to here. Unless `may_park`, something since may have rung no bell.
     Quiet {
         upto: Position,
@@ -137,7 +139,7 @@ impl<B: Backend> Poll<'_, B> {
     pub async fn attempt(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         self.shared.published.pass(&self.shared.backend, self.ticket).await?;
         if let Some(outcome) = self.at_once(user, quiet_upto) {
-            return Ok(outcome);
+            return Ok(if let Outcome::Whole(body, _) = outcome { Outcome::Answer(body) } else { outcome });
         }
         if self.must_catch_up(user, quiet_upto) {
             return Box::pin(self.catch_up(user, quiet_upto)).await;

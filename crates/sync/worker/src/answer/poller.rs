@@ -38,6 +38,9 @@ pub struct Poller {
     /// The user's count of wake-ups just before that was last found.
     quiet_at: Option<u64>,
     parked: Option<Parked>,
+    has_awaited_fence: bool,
+    /// Answers since the last sighting.
+    unsighted: u8,
 }
 
 /// What a look at a poll comes to.
@@ -60,6 +63,8 @@ impl Default for Poller {
             quiet_upto: Position(0),
             quiet_at: None,
             parked: None,
+            has_awaited_fence: false,
+            unsighted: 0,
         }
     }
 }
@@ -69,6 +74,15 @@ impl Poller {
     pub fn prefetch(&self) {
         self.listener.iter().for_each(|listener| prefetch::<User>(&listener.user));
         self.sliding.iter().for_each(Sliding::prefetch);
+    }
+
+    /// What that leads to, so many steps further on.
+    pub fn prefetch_beyond(&self, depth: usize) {
+        self.listener.iter().for_each(|listener| listener.user.prefetch(depth));
+        self.sliding.iter().filter(|_| depth == 1).for_each(|it| {
+            prefetch(&it.request.lists[..]);
+            prefetch(it.connection.lists());
+        });
     }
 
     /// The poll may wait no longer.
@@ -117,6 +131,9 @@ impl<B: Backend> Worker<B> {
     /// A request has arrived.
     pub fn begin(&self, poller: &mut Poller, params: &SyncParams) {
         let (tokens, since) = (self.tokens(), params.since());
+        let last = (poller.sliding.take(), std::mem::replace(&mut poller.token, Ok(None)));
+        let was_whole = poller.quiet_at.filter(|_| poller.parked.is_none() && crate::lab::on(6));
+        poller.has_awaited_fence = false;
         (poller.sliding, poller.token) = match &params.sliding {
             Some(request) => {
                 let (sliding, token) = Sliding::new(tokens, request.clone(), since);
@@ -129,6 +146,14 @@ impl<B: Backend> Worker<B> {
         poller.must_answer = params.full_state || sliding.is_some_and(Sliding::asks_for_more);
         poller.ticket = self.0.published.ticket();
         (poller.quiet_upto, poller.quiet_at, poller.parked) = (Position(0), None, None);
+        if let Some(wakes) = was_whole
+            && let (Ok(Some(token)), Ok(Some(issued))) = (&poller.token, &last.1)
+            && token == issued
+            && last.0.map(|it| std::sync::Arc::as_ptr(&it.request)) == params.sliding.as_ref().map(std::sync::Arc::as_ptr)
+            && !self.0.is_stalled.load(std::sync::atomic::Ordering::Relaxed)
+        {
+            self.park(poller, token.position, wakes);
+        }
     }
 
     /// Once the poll is parked, `waker` is woken whenever there may be something to say.
@@ -155,14 +180,36 @@ impl<B: Backend> Worker<B> {
         match outcome {
             Some(Outcome::Answer(body)) => {
                 poll.note_sighting(user);
-                poller.parked = None;
+                (poller.parked, poller.quiet_at) = (None, None);
+                Look::Answer(body)
+            }
+            Some(Outcome::Whole(body, token)) => {
+                if poller.unsighted == 0 || !crate::lab::on(7) {
+                    poll.note_sighting(user);
+                }
+                poller.unsighted = (poller.unsighted + 1) % 8;
+                (poller.parked, poller.quiet_at, poller.token) = (None, Some(wakes), Ok(Some(token)));
                 Look::Answer(body)
             }
             Some(Outcome::Quiet { upto, .. }) => {
                 self.park(poller, upto, wakes);
                 Look::Parked
             }
-            None => Look::NeedsAttempt,
+            None if crate::lab::on(8)
+                && matches!(poller.token, Ok(Some(_)))
+                && !std::mem::replace(&mut poller.has_awaited_fence, true)
+                && self.is_in_bursts()
+                && self.0.backend.has_beats()
+                && self.0.published.wake_when_passed(poller.ticket, waker) =>
+            {
+                poller.quiet_at = None;
+                Look::Parked
+            }
+            None => {
+                crate::lab::count(1);
+                poller.quiet_at = None;
+                Look::NeedsAttempt
+            }
         }
     }
 
@@ -195,7 +242,7 @@ impl<B: Backend> Worker<B> {
             }
             poller.listener.get_or_insert_with(|| Listener::new(user));
             match outcome {
-                Ok(Outcome::Answer(body)) => return Ok(Some(body)),
+                Ok(Outcome::Answer(body) | Outcome::Whole(body, _)) => return Ok(Some(body)),
                 Ok(Outcome::Quiet { upto, may_park }) => {
                     halyard_budget::release();
                     poller.quiet_upto = upto;

@@ -86,7 +86,7 @@ impl<B: Backend> Poll<'_, B> {
                 Some(sliding) => self.slide_as_usual(sliding, outset),
             }
         })?;
-        if matches!(outcome, Outcome::Answer(_)) {
+        if !matches!(outcome, Outcome::Quiet { .. }) {
             self.shared.counters.answers.increment(1);
             self.shared.counters.usual_answers.increment(1);
         }
@@ -132,8 +132,9 @@ impl<B: Backend> Poll<'_, B> {
             next_batch: own.next_token(frontier, own.cursor_after(&outset.messages), shown),
             key_counts: &own.key_counts.value,
         };
+        let is_whole = outset.messages.is_empty();
         let body = response.render(Update::of(outset.messages), &talk, self.params.gzip);
-        Some(Outcome::Answer(body))
+        Some(if is_whole { Outcome::Whole(body, response.next_batch) } else { Outcome::Answer(body) })
     }
 
     fn slide_as_usual(&self, sliding: &Sliding, outset: Outset) -> Option<Outcome> {
@@ -174,6 +175,7 @@ impl<B: Backend> Poll<'_, B> {
         }
         self.may_answer(is_fenced).then_some(())?;
         let shown = typing.after(Talk::sent_typing(&talk), opened.iter().flat_map(Opened::notices));
+        let is_whole = outset.messages.is_empty();
         let answer = Answer {
             request,
             question,
@@ -186,7 +188,8 @@ impl<B: Backend> Poll<'_, B> {
             typing_ended,
             placing,
         };
-        Some(Outcome::Answer(answer.render(&lists, &talk, self.params.gzip)))
+        let body = answer.render(&lists, &talk, self.params.gzip);
+        Some(if is_whole { Outcome::Whole(body, answer.token) } else { Outcome::Answer(body) })
     }
 
     fn park_as_usual(&self, frontier: &Frontier) -> Option<Outcome> {

@@ -129,6 +129,20 @@ impl Account {
         }
     }
 
+    pub fn prefetch(&self, depth: usize) {
+        use super::prefetch::prefetch;
+        for device in self.devices.iter().take(1) {
+            if depth == 1 {
+                prefetch::<OwnedDeviceId>(&device.id);
+                prefetch::<KeyCounts>(&device.key_counts.value);
+                device.filter.iter().for_each(|it| prefetch::<NamedFilter>(it));
+                prefetch::<Settings>(&self.settings);
+            } else {
+                prefetch(device.id.as_str());
+            }
+        }
+    }
+
     pub fn has_sessions(&self) -> bool {
         !self.devices.is_empty()
     }

@@ -298,6 +298,17 @@ impl Memberships {
         self.by_hint.iter().filter_map(move |(hint, place)| Some((*hint, followed(*place)?)))
     }
 
+    pub fn prefetch(&self, depth: usize, user: &User) {
+        use super::prefetch::prefetch;
+        if depth == 1 {
+            prefetch(&self.recent[..]);
+            prefetch(&self.rooms[..self.rooms.len().min(16)]);
+        } else if let Some(own) = self.recent.last().map(|place| &self.rooms[*place as usize]) {
+            prefetch::<Standing>(&own.standing);
+            own.followed.iter().for_each(|room| room.prefetch(user));
+        }
+    }
+
     pub fn all(&self) -> &[OwnRoom] {
         &self.rooms
     }

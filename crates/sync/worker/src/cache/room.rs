@@ -156,6 +156,12 @@ impl Room {
         state.followers.is_empty() && state.left <= period
     }
 
+    pub fn prefetch(&self, user: &User) {
+        let Some(state) = self.state.try_lock() else { return };
+        let counted = state.followers.get(&user.serial).and_then(|it| it.counted.as_ref());
+        counted.iter().for_each(|it| super::prefetch::prefetch::<Counted>(it));
+    }
+
     pub fn count_wakeful(&self) -> usize {
         self.state.lock().wakeful.len()
     }

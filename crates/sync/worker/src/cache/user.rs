@@ -141,6 +141,13 @@ impl User {
         self.polls.wake(news);
     }
 
+    pub fn prefetch(&self, depth: usize) {
+        let Some(state) = self.state.try_lock() else { return };
+        super::prefetch::prefetch(self.id.as_str());
+        state.account.loaded.iter().for_each(|it| it.value.prefetch(depth));
+        state.rooms.loaded.iter().for_each(|it| it.value.prefetch(depth, self));
+    }
+
     pub fn weak(&self) -> Weak<Self> {
         self.itself.clone()
     }

@@ -1,7 +1,8 @@
 //! Reads who is in each encrypted room that this worker follows, so that a departure from another
 //! room does not need that one's partition.
 //!
-//! Nobody waits for it, so it reads one room at a time, and rests longer when stores are slow.
+//! Nobody waits for it, so it reads at a steady pace, and rests longer when stores are slow. Small rooms
+//! go in batches, which share their packets.
 
 use std::{
     collections::BTreeMap,
@@ -9,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use halyard_model::{PartitionId, Position, Result};
 use halyard_protocol::history::{ReadChanges, ReadPresent};
 use tokio::time::{Instant, sleep};
@@ -20,7 +22,11 @@ use crate::{
     shared::Shared,
 };
 
-const REST: Duration = Duration::from_millis(20);
+const ROOMS_AT_ONCE: usize = 16;
+/// A batch ends with the room that brings it to this many.
+const MEMBERS_AT_ONCE: u32 = 1024;
+/// For each room that has been read.
+const REST: Duration = Duration::from_millis(25);
 const IDLE: Duration = Duration::from_secs(1);
 /// A partition that fails is left out for this long, so that it does not hold up the others.
 const LEFT_OUT: Duration = Duration::from_secs(30);
@@ -45,25 +51,44 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
         }
         let mut is_idle = true;
         for Unread { rooms, due } in unread.values_mut().filter(|it| it.due <= Instant::now()) {
-            let mut waiting =
-                std::iter::from_fn(|| rooms.pop_first()).filter_map(|it| it.1.upgrade());
-            let Some(room) = waiting.find(|room| room.recent().lacks_company()) else { continue };
-            let started = Instant::now();
-            if let Err(error) = read(&shared, &room).await
-                && !error.is_refusal()
-            {
-                tracing::debug!(%error, "cannot read a room's members ahead");
-                rooms.insert(room.serial, Arc::downgrade(&room));
-                *due = Instant::now() + LEFT_OUT;
-                continue;
+            let (batch, started) = (next_batch(rooms), Instant::now());
+            let mut has_read = false;
+            let reads = join_all(batch.iter().map(|room| read(&shared, room))).await;
+            for (room, read) in batch.iter().zip(reads) {
+                match read {
+                    Err(error) if !error.is_refusal() => {
+                        tracing::debug!(%error, "cannot read a room's members ahead");
+                        rooms.insert(room.serial, Arc::downgrade(room));
+                        *due = Instant::now() + LEFT_OUT;
+                    }
+                    _ => has_read = true,
+                }
             }
-            is_idle = false;
-            sleep(REST + started.elapsed()).await;
+            if has_read {
+                is_idle = false;
+                sleep(REST * batch.len() as u32 + started.elapsed()).await;
+            }
         }
         if is_idle {
             sleep(IDLE).await;
         }
     }
+}
+
+/// A room of unknown size goes last.
+fn next_batch(unread: &mut BTreeMap<u64, Weak<Room>>) -> Vec<Arc<Room>> {
+    let (mut batch, mut members) = (Vec::new(), 0);
+    while batch.len() < if crate::lab::on(5) { ROOMS_AT_ONCE } else { 1 }
+        && members < MEMBERS_AT_ONCE
+        && let Some((_, room)) = unread.pop_first()
+    {
+        if let Some(room) = room.upgrade().filter(|room| room.recent().lacks_company()) {
+            let totals = room.recent().totals(Position(u64::MAX));
+            members += totals.map_or(MEMBERS_AT_ONCE, |it| it.joined + it.invited);
+            batch.push(room);
+        }
+    }
+    batch
 }
 
 async fn read<B: Backend>(shared: &Shared<B>, room: &Room) -> Result<()> {
