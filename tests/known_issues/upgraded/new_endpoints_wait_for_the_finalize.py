@@ -52,7 +52,7 @@ async def main() -> list[str]:
             assert code == 1 and "finalize" in said, said
         await site.must("finalize")
         assert await eventually(are_served, 30, 0.2)
-        assert await reserve() == 200
+        assert await reserve() == 403  # The endpoint is served, and says that this server has no place for media.
         for words in commands:
             await site.must(*words)
         found = (await ask(*requests[0])).body["search_categories"]["room_events"]
