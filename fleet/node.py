@@ -26,6 +26,16 @@ parent, end = os.getppid(), time.monotonic() + float(sys.argv[1])
 while os.getppid() == parent and time.monotonic() < end: sum(range(10_000))"""
 
 
+def get(layout: Layout, machine: Machine, path: str) -> str | None:
+    """From a node's admin port."""
+    directly = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with directly.open(f"http://{layout.address(machine, Port.ADMIN)}{path}", timeout=2) as it:
+            return it.read().decode()
+    except (OSError, HTTPException):
+        return None
+
+
 class Node:
     def __init__(self, layout: Layout, machine: Machine, command: list[Path | str], data: Path):
         self.log, self.data = data / "node.log", data / "live"
@@ -82,13 +92,7 @@ class Node:
             rival.wait()
 
     def get(self, path: str) -> str | None:
-        url = f"http://{self._layout.address(self._machine, Port.ADMIN)}{path}"
-        directly = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            with directly.open(url, timeout=2) as answer:
-                return answer.read().decode()
-        except (OSError, HTTPException):
-            return None
+        return get(self._layout, self._machine, path)
 
     def is_healthy(self) -> bool:
         return self.get("/health") is not None

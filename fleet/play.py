@@ -26,9 +26,9 @@ from typing import Any
 
 from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
 from meeting import STRAGGLING_SHARE, Meeting, Progress, Stage, say
-from node import Node
+from node import Node, get
 from prepare import any_config
-from sampler import Sampler, measure_speed, network_id
+from sampler import Sampler, measure_speed, network_id, parse_metrics
 from zones import TRIALS, Cutter
 
 START_WAIT_S = 180
@@ -36,6 +36,9 @@ CRASHES_ALLOWED = 3
 # Beyond its share of the workers, a slice imports through so many more, in case one vanishes.
 SPARE_ADMINS = 2
 ENDING_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+# So many idle workers bring their shards back into ranges, which making a world can scatter.
+MANY_WORKERS = 16
+SHARDS_STILL_FOR_S, SHARDS_WAIT_S = 4, 40
 LOG_END_BYTES = 200_000
 RESULT, SAMPLES, SUMMARY, LOG = "result.json.xz", "samples.jsonl.gz", "machine.json", "node.log.gz"
 
@@ -163,7 +166,25 @@ class Part:
         self.start_from_world()
         self.reach(Stage.UP)
         self.settle()
+        self.await_ranges()
         self.reach(Stage.SETTLED)
+
+    def await_ranges(self) -> None:
+        layout = self.layout
+        if self.machine != layout.conductor or len(layout.with_role("sync")) < MANY_WORKERS:
+            return
+        deadline, moves = time.monotonic() + SHARDS_WAIT_S, []
+        while time.monotonic() < deadline and (len(moves) < 2 or moves[-1] != moves[-2]):
+            self.wait_for(SHARDS_STILL_FOR_S if moves else 0)
+            pages = (get(layout, it, "/metrics") or "" for it in layout.with_role("log"))
+            moves.append(
+                sum(parse_metrics(it).get("halyard_map_shard_moves_total", 0) for it in pages)
+            )
+        say(f"Shards that had moved, every {SHARDS_STILL_FOR_S} s: {moves}")
+
+    def wait_for(self, seconds: float) -> None:
+        end = time.monotonic() + seconds
+        self.wait_until(lambda: time.monotonic() >= end)
 
     def pin(self) -> None:
         for thread in threading.enumerate() if self.cores else []:
