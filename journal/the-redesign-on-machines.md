@@ -83,3 +83,8 @@ Our first rule went by how long the trouble had lasted. A second reader saw that
 | Parent relays sent 27 MB/s, the log's leader 25 to 30, and a relay with five workers 19 | No more than seven workers for a relay. A parent should have three children, not four. Give the log and the parents the quickest machines |
 | Leads of partitions moved 2.4 times a second at the peak | See whether the stricter rule for handovers ends that |
 | Each machine sent its results to the conductor. They came to 35 MB, and merging took under a minute on one core | About 100 MB on 1,000 |
+
+## Again on 370 machines
+
+**The question.** The run on 1,000 can be paid for once, and a collapse must be mended first. Does the tree of relays now outlast the death of the log's leader, does the restart end, and is the tail at the peak the stores'?
+All three showed only with the whole feed on machines that pay for bytes and peers. So this is the last cluster's size, with 90 stores for 60. It also rehearses a quicker start, and the closing comparison, which no run at full size has reached.
