@@ -235,6 +235,7 @@ became of each decision.
 | [The fault check](fault-check.md) | A second judge, written from the promises | Stands |
 | [Staggered drills, and a sweep of damage](staggered-drills-and-a-sweep-of-damage.md) | Repairs in seeded orders, and every kind of file spoilt | Stands |
 | [Tests made strict again](tests-made-strict-again.md) | What had been loosened, and what still is | Stands |
+| [Tests that failed by chance](tests-that-failed-by-chance.md) | Requests other than polls wait out a short stall of the log, and tests order the races of clients | Stands |
 | [Two races in the tests of rollbacks](two-races-in-tests-of-rollbacks.md) | Events are ordered in the set-up | Stands |
 | [Playing honest use](playing-honest-use.md) | Three servers at random, with no last word to help | Stands |
 | [Honest faults of state](tracing-honest-faults-of-state.md) | Which are ours, and which Synapse's | Stands |

@@ -138,6 +138,9 @@ def test_an_invitee_reads_the_history_that_was_shared(
     ann.send(room, "before bob")
 
     ann.ask("invite", room=room, user=bob.user.id)
-    eventually("Bob is invited", lambda: bob.ask("membership", room=room) == "Invited")
+    # matrix-sdk drops the keys if Bob joins before it has stored the invite. It also drops keys
+    # that come after his join, if its sync has brought that join sooner than the answer to it.
+    eventually("Bob is invited", lambda: bob.ask("inviter", room=room) == ann.user.id)
+    eventually("the keys have come", lambda: bob.ask("has_bundle", room=room))
     bob.join(room)
     eventually("Bob reads it", lambda: "before bob" in bob.ask("history", room=room))

@@ -9,9 +9,10 @@ use std::{
 
 use halyard_exchange::{Duty, Mark, Run, Tail};
 use halyard_model::{Error, Frontier, Hint, Parcel, ParcelId, Position, Record, Result, Role};
+use parking_lot::Mutex;
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use crate::{Cluster, Exchange, SharedTail};
@@ -22,6 +23,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// one may just not have read its packets, and to refuse all its polls would only add to its load.
 const LAST_TURNS: u32 = 10;
 const TURN: Duration = Duration::from_millis(50);
+/// A stall is often over in a moment, as when the log's machine hiccups. Most requests wait so long for that.
+const SHORT_STALL: Duration = Duration::from_secs(3);
 const STALLED_CHECK: Duration = Duration::from_millis(20);
 /// How long a request waits for a feed that is moving, but behind.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
@@ -32,6 +35,15 @@ const AHEAD: &str = "the log has lost history that this node has served, as when
 pub struct Feed {
     cluster: Cluster,
     stalled: watch::Sender<bool>,
+    last_stall_began: Arc<Mutex<Instant>>,
+}
+
+/// What a fence does while the feed is stalled. A long stall fails it either way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IfStalled {
+    Wait,
+    /// For a caller who will try another node, and must do so in time.
+    Refuse,
 }
 
 #[derive(Clone, Debug)]
@@ -97,7 +109,8 @@ impl Feed {
     pub async fn start(cluster: Cluster) -> Self {
         let duty =
             if cluster.node().roles.contains(&Role::Relay) { Duty::Relay } else { Duty::Work };
-        let feed = Self { cluster, stalled: watch::Sender::new(false) };
+        let last_stall_began = Arc::new(Mutex::new(Instant::now()));
+        let feed = Self { cluster, stalled: watch::Sender::new(false), last_stall_began };
         feed.exchange().tell(|hub| hub.set_duty(duty));
         let mut tail = feed.tail().subscribe();
         while timeout(CATCH_UP_LIMIT, tail.wait_for(|tail| tail.mark().is_some())).await.is_err() {
@@ -112,9 +125,17 @@ impl Feed {
     }
 
     /// A frontier that includes everything acknowledged before this call. Concurrent calls share one
-    /// fence. It waits out an election, and fails once the feed is stalled.
-    pub async fn fresh(&self) -> Result<Arc<Frontier>> {
-        let frontier = self.fresh_or_provisional().await?;
+    /// fence. It waits out an election or a short stall.
+    pub fn fresh(&self) -> impl Future<Output = Result<Arc<Frontier>>> {
+        self.fresh_with(IfStalled::Wait)
+    }
+
+    pub async fn fresh_with(&self, if_stalled: IfStalled) -> Result<Arc<Frontier>> {
+        let frontier = match self.fence_unless_stalled().await.transpose()? {
+            Some(frontier) => frontier,
+            None if if_stalled == IfStalled::Wait => Box::pin(self.fence_after_stall()).await?,
+            None => return Err(self.out_of_touch()),
+        };
         if frontier.is_provisional() { Box::pin(self.confirmed()).await } else { Ok(frontier) }
     }
 
@@ -139,6 +160,23 @@ impl Feed {
 
     /// For a relay, through which the stores compare themselves with the log.
     pub async fn fresh_or_provisional(&self) -> Result<Arc<Frontier>> {
+        self.fence_unless_stalled().await.unwrap_or_else(|| Err(self.out_of_touch()))
+    }
+
+    async fn fence_after_stall(&self) -> Result<Arc<Frontier>> {
+        if !self.is_ahead_of_log() {
+            let deadline = *self.last_stall_began.lock() + SHORT_STALL;
+            _ = timeout_at(deadline, self.watch_stalled().wait_for(|stalled| !stalled)).await;
+        }
+        self.fresh_or_provisional().await
+    }
+
+    fn out_of_touch(&self) -> Error {
+        let silent = "this node is out of touch with the log";
+        Error::unavailable(if self.is_ahead_of_log() { AHEAD } else { silent })
+    }
+
+    async fn fence_unless_stalled(&self) -> Option<Result<Arc<Frontier>>> {
         let reach = async {
             let (mark, frontier) = (self.cluster.fence().await?, self.current());
             if mark.is_reached_by(&frontier) {
@@ -150,11 +188,8 @@ impl Feed {
         let mut stalled = self.watch_stalled();
         tokio::select! {
             biased;
-            () = async { drop(stalled.wait_for(|stalled| *stalled).await) } => {
-                let out_of_touch = "this node is out of touch with the log";
-                Err(Error::unavailable(if self.is_ahead_of_log() { AHEAD } else { out_of_touch }))
-            }
-            reached = reach => reached,
+            () = async { drop(stalled.wait_for(|stalled| *stalled).await) } => None,
+            reached = reach => Some(reached),
         }
     }
 
@@ -232,10 +267,11 @@ impl Feed {
             match self.is_ahead_of_log() {
                 true => tracing::warn!("{AHEAD}"),
                 false => {
-                    tracing::warn!("out of touch with the log; refusing requests until it is back")
+                    tracing::warn!("out of touch with the log; serving nobody until it is back")
                 }
             }
             metrics::counter!("halyard_feed_stalls_total").increment(1);
+            *self.last_stall_began.lock() = Instant::now();
             self.stalled.send_replace(true);
             while self.is_silent() {
                 sleep(STALLED_CHECK).await;

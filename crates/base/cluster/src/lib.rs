@@ -36,7 +36,7 @@ pub use batcher::Batcher;
 pub use bodies::Source;
 pub use cluster::Cluster;
 pub use exchange::{Exchange, SharedTail, TO_QUORUM, empty_tail};
-pub use feed::{Batch, Feed, Subscription, Update};
+pub use feed::{Batch, Feed, IfStalled, Subscription, Update};
 pub use halyard_schedule::LONGEST_PERIOD;
 pub use links::Seeds;
 pub use outages::unless;

@@ -1,9 +1,10 @@
 //! Records keep flowing, once each and in order, while nodes die and pause.
 //! With `--nocapture`, each test prints its slowest delivery.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use halyard_cluster::Update;
+use futures::FutureExt;
+use halyard_cluster::{IfStalled, Update};
 use halyard_model::{Error, Record, TypingRecord};
 
 use crate::harness::{TestCluster, Traffic, soon};
@@ -116,10 +117,14 @@ async fn a_leader_without_a_quorum_passes_no_fence_so_readers_refuse() {
     let leader = cluster.log_leader().await;
     let followers = ["log-1", "log-2", "log-3"].into_iter().filter(|name| *name != leader);
     let paused: Vec<_> = followers.map(|name| cluster.pause(name)).collect();
+    let began = Instant::now();
 
     soon(feed.watch_stalled().wait_for(|stalled| *stalled)).await.unwrap();
     assert!(feed.is_stalled());
+    let at_once = feed.fresh_with(IfStalled::Refuse).now_or_never();
+    assert!(matches!(at_once, Some(Err(Error::Unavailable(_)))));
     assert!(matches!(feed.fresh().await, Err(Error::Unavailable(_))));
+    assert!(began.elapsed() >= Duration::from_secs(3), "it did not wait for the stall to end");
 
     drop(paused);
     Traffic::new(&cluster).await.deliver(5).await;

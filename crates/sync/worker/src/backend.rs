@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, atomic::AtomicU64},
 };
 
-use halyard_cluster::{Cluster, Feed, Source, calls::GetRoster};
+use halyard_cluster::{Cluster, Feed, IfStalled, Source, calls::GetRoster};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result,
     Roster, Shard, ShardSet,
@@ -45,7 +45,7 @@ pub struct Duties {
 
 pub trait Backend: Send + Sync + 'static {
     /// A frontier that includes everything ordered before this call.
-    fn fresh(&self) -> impl Future<Output = Result<Arc<Frontier>>> + Send;
+    fn fresh(&self, if_stalled: IfStalled) -> impl Future<Output = Result<Arc<Frontier>>> + Send;
 
     /// The same for nobody who waits yet. It goes with the next ask, and tries only once.
     fn fresh_unhurried(&self) -> impl Future<Output = Option<Arc<Frontier>>> + Send;
@@ -161,8 +161,8 @@ impl Backend for Live {
         self.cluster.is_down(partition)
     }
 
-    async fn fresh(&self) -> Result<Arc<Frontier>> {
-        self.feed.fresh().await
+    async fn fresh(&self, if_stalled: IfStalled) -> Result<Arc<Frontier>> {
+        self.feed.fresh_with(if_stalled).await
     }
 
     async fn fresh_unhurried(&self) -> Option<Arc<Frontier>> {

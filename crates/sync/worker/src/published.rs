@@ -14,6 +14,7 @@ use std::{
 };
 
 use arc_swap::{ArcSwap, Guard};
+use halyard_cluster::IfStalled;
 use halyard_model::{Epoch, Error, Frontier, Position, Result};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
@@ -77,13 +78,18 @@ impl Published {
     }
 
     /// Waits until the frontier includes everything that was ordered before `ticket` was taken.
-    pub async fn pass(&self, backend: &impl Backend, ticket: Ticket) -> Result<()> {
+    pub async fn pass(
+        &self,
+        backend: &impl Backend,
+        ticket: Ticket,
+        if_stalled: IfStalled,
+    ) -> Result<()> {
         if self.has_passed(ticket) {
             return Ok(());
         }
         let own = async {
             let ticket = self.ticket();
-            self.note_fence(ticket, &*backend.fresh().await?).await
+            self.note_fence(ticket, &*backend.fresh(if_stalled).await?).await
         };
         // One that has left already is sooner, but may be unhurried, or fail.
         let earlier = async {

@@ -7,7 +7,7 @@ use std::sync::{
 
 use halyard_answer::Tokens;
 use halyard_budget::Turns;
-use halyard_cluster::licences::scope::Scoping;
+use halyard_cluster::{IfStalled, licences::scope::Scoping};
 use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Result, Shard};
 use halyard_presence::Presence;
 use halyard_protocol::{Owned, Query};
@@ -29,7 +29,7 @@ use crate::{
         misses::{Misses, Unserved},
         room::Room,
     },
-    published::Published,
+    published::{Published, Ticket},
     rollbacks::Rollbacks,
     rush::Rush,
     sightings::Sightings,
@@ -179,7 +179,12 @@ impl<B: Backend> Shared<B> {
     }
 
     pub async fn pass_fence(&self) -> Result<()> {
-        self.published.pass(&self.backend, self.published.ticket()).await
+        self.published.pass(&self.backend, self.published.ticket(), IfStalled::Wait).await
+    }
+
+    /// A poll does not wait out a stall, since its device must be served elsewhere within 2 s.
+    pub fn pass_fence_of_poll(&self, ticket: Ticket) -> impl Future<Output = Result<()>> {
+        self.published.pass(&self.backend, ticket, IfStalled::Refuse)
     }
 
     /// The published frontier, for a request that began in `epoch`.

@@ -135,7 +135,7 @@ pub fn key_news(own_changed: Position, frontier: &Frontier, after: Position) -> 
 
 impl<B: Backend> Poll<'_, B> {
     pub async fn attempt(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
-        self.shared.published.pass(&self.shared.backend, self.ticket).await?;
+        self.shared.pass_fence_of_poll(self.ticket).await?;
         if let Some(outcome) = self.at_once(user, quiet_upto) {
             return Ok(outcome);
         }

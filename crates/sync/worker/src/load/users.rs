@@ -43,7 +43,7 @@ impl<B: Backend> Shared<B> {
     /// No sync can be answered without the log and the rosters, which its load would only delay.
     pub async fn admit_for_sync(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
         if self.backend.is_stalled() || self.backend.is_provisional() {
-            self.pass_fence().await?;
+            self.pass_fence_of_poll(self.published.ticket()).await?;
         }
         self.partitions_of(id).await?;
         self.admit(id)

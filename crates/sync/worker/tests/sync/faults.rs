@@ -55,6 +55,18 @@ async fn a_stalled_worker_refuses_its_parked_polls() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn other_requests_wait_out_a_short_stall() {
+    let (world, worker, ann) = ann_and_bob().await;
+    world.lock().stalled = true;
+    let ends = async {
+        sleep(Duration::from_secs(2)).await;
+        world.lock().stalled = false;
+    };
+    let token = halyard_model::AccessToken::parse(&ann.access_token).unwrap();
+    tokio::join!(worker.authenticate(token), ends).0.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_worker_is_not_healthy_while_a_restarted_log_makes_reads_wait() {
     let (world, worker, _) = ann_and_bob().await;
     world.lock().order(Record::Reign(ReignKind::Provisional.number(1)));

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::channel::mpsc;
-use halyard_cluster::{Batch, Update};
+use halyard_cluster::{Batch, IfStalled, Update};
 use halyard_model::*;
 use halyard_protocol::{
     At, Query, Stamp,
@@ -23,7 +23,7 @@ use halyard_worker::{Backend, BorrowRoster, Config, Copies, CopyShards, Duties, 
 use parking_lot::{Mutex, MutexGuard};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::history::History;
 
@@ -430,7 +430,10 @@ impl Backend for World {
         self.lock().parcels.iter().find(|parcel| parcel.id == id).cloned()
     }
 
-    async fn fresh(&self) -> Result<Arc<Frontier>> {
+    async fn fresh(&self, if_stalled: IfStalled) -> Result<Arc<Frontier>> {
+        if if_stalled == IfStalled::Wait {
+            _ = timeout(Duration::from_secs(3), self.until_stalled_is(false)).await;
+        }
         let mut inner = self.lock();
         inner.fences += 1;
         inner.asks_sent.fetch_add(1, Relaxed);
@@ -441,7 +444,7 @@ impl Backend for World {
         let sent = self.asks_sent().load(Relaxed);
         sleep(Duration::from_millis(10)).await;
         if self.asks_sent().load(Relaxed) == sent {
-            return self.fresh().await.ok();
+            return self.fresh(IfStalled::Refuse).await.ok();
         }
         // It has gone with another's ask.
         let inner = self.lock();

@@ -4,18 +4,31 @@
 
 mod oauth;
 
+use std::sync::Mutex;
+
 use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
 use matrix_sdk::{
     Client, RoomMemberships, SlidingSyncList, SlidingSyncMode,
     config::SyncSettings,
     deserialized_responses::TimelineEvent,
     room::MessagesOptions,
-    ruma::{RoomId, UserId, events::room::message::RoomMessageEventContent},
+    ruma::{OwnedRoomId, RoomId, UserId, events::room::message::RoomMessageEventContent},
     sliding_sync::VersionBuilder,
 };
 use matrix_sdk_ui::sync_service::{State, SyncService};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
+
+/// The rooms for which an inviter has sent the keys of earlier messages.
+static BUNDLES: Mutex<Vec<OwnedRoomId>> = Mutex::new(Vec::new());
+
+async fn note_bundles(client: &Client) -> Result<()> {
+    let bundles = client.encryption().historic_room_key_stream().await.context("no encryption")?;
+    let note = |room| BUNDLES.lock().unwrap().push(room);
+    tokio::spawn(bundles.for_each(move |bundle| async move { note(bundle.room_id) }));
+    Ok(())
+}
 
 fn bodies(events: &[TimelineEvent]) -> Value {
     let contents = events.iter().flat_map(|event| event.raw().get_field::<Value>("content"));
@@ -41,11 +54,18 @@ async fn obey(client: &Client, sliding: Option<&SyncService>, command: Value) ->
         ("invite", Some(room)) => {
             json!(room.invite_user_by_id(&UserId::parse(text("user")?)?).await?)
         }
+        ("inviter", Some(room)) => {
+            let inviter = room.invite_details().await.ok().and_then(|invite| invite.inviter);
+            json!(inviter.map(|member| member.user_id().to_owned()))
+        }
+        ("has_bundle", _) => json!(BUNDLES.lock().is_ok_and(|rooms| rooms.contains(&id))),
         ("leave", Some(room)) => json!(room.leave().await?),
         ("forget", Some(room)) => json!(room.forget().await?),
         ("name", room) => json!(room.and_then(|room| room.name())),
         ("encrypts", room) => json!(room.is_some_and(|it| it.encryption_state().is_encrypted())),
-        ("unread", room) => json!(room.map(|it| it.unread_notification_counts().notification_count)),
+        ("unread", room) => {
+            json!(room.map(|it| it.unread_notification_counts().notification_count))
+        }
         ("membership", room) => json!(room.map(|room| room.state())),
         ("send", Some(room)) => {
             let content = RoomMessageEventContent::text_plain(text("body")?);
@@ -64,6 +84,7 @@ async fn obey(client: &Client, sliding: Option<&SyncService>, command: Value) ->
             bodies(&room.messages(MessagesOptions::backward()).await?.chunk)
         }
         ("members" | "messages", None) => json!([]),
+        ("inviter", None) => Value::Null,
         _ => bail!("cannot do {command}"),
     })
 }
@@ -128,6 +149,7 @@ async fn main() -> Result<()> {
         "oauth" => oauth::log_in(&client, user).await?,
         _ => drop(client.matrix_auth().login_username(user, password).await?),
     }
+    note_bundles(&client).await?;
     let sliding = match dialect.as_str() {
         "sliding" | "oauth" => Some(SyncService::builder(client.clone()).build().await?),
         // As Element X waits out a server that is away.
