@@ -16,4 +16,4 @@ That is now 503, and the client's retry does both. No job finishes it for a clie
 
 ## Test
 
-`refused_pusher_is_set.py`, which needs an overload.
+`crates/halyard/tests/refusals.rs` has the partition refuse each write of the request in turn.

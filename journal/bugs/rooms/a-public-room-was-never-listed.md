@@ -16,4 +16,4 @@ From format 6 one commit creates and lists the room. Before that a failed listin
 
 ## Test
 
-`public_room_is_never_listed.py`, which needs an overload.
+`crates/halyard/tests/refusals.rs` has the partition refuse each write of the request in turn.

@@ -1,19 +1,10 @@
-"""A crowd that polls and writes in waves, on bare sockets so that it costs little.    crowd.py NAME USERS LANES ON_S OFF_S URL...
-
-With an OFF_S of 0 the load is steady, and each lane rests for about ON_S between its writes.
-"""
+"""Many users on bare sockets, so that they cost little."""
 
 import asyncio
 import json
-import os
-import random
 import resource
-import sys
-import time
-from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Any
-from urllib.parse import quote
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
@@ -88,51 +79,3 @@ async def enrol(url: str, name: str) -> Any:
     made = await wire.must("POST", "/register", {"username": name, "auth": {"type": "m.login.dummy"}})
     wire.token, wire.user, wire.device = made["access_token"], made["user_id"], made["device_id"]
     return wire
-
-
-async def main(name: str, users: int, lanes: int, on: float, off: float, *urls: str) -> None:
-    users, lanes, on, off, seen = int(users), int(lanes), float(on), float(off), Counter()
-    people = await several(range(users), lambda n: enrol(urls[n % len(urls)], f"{name}{n}"))
-    for at in range(0, users, 10):
-        room = (await people[at].must("POST", "/createRoom", {"preset": "public_chat"}))["room_id"]
-        for it in people[at : at + 10]:
-            it.room = quote(room)
-    await several(people, lambda it: it.must("POST", f"/join/{it.room}", {}))
-    print("ready", flush=True)
-
-    async def poll(it: Any) -> None:
-        since = ""
-        while True:
-            status, answer = await it.call("GET", "/sync?timeout=30000" + since)
-            seen["poll", status] += 1
-            if status == 200:
-                since = "&since=" + answer["next_batch"]
-            else:
-                it.move(random.choice(urls))
-                await asyncio.sleep(0.2)
-
-    async def write(it: Any, lane: int) -> None:
-        wire = Wire(random.choice(urls), it.token)
-        for n in range(10**9):
-            if (phase := time.time() % (on + off)) > on:
-                await asyncio.sleep(on + off - phase + random.random() / 2)
-            status, answer = await wire.call("PUT", f"/rooms/{it.room}/send/m.room.message/{lane}-{n}", {"msgtype": "m.text", "body": "x"})
-            seen["write", status] += 1
-            if status == 200 and not off:
-                await asyncio.sleep(random.expovariate(1 / on))
-            if status != 200:
-                status or wire.move(random.choice(urls))
-                await asyncio.sleep(min(2, answer.get("retry_after_ms", 300) / 1000))
-
-    tasks = [asyncio.create_task(poll(it)) for it in people] + [
-        asyncio.create_task(write(it, lane)) for it in people for lane in range(lanes)
-    ]
-    parent = os.getppid()
-    while os.getppid() == parent and tasks:
-        await asyncio.sleep(on + off if off else 20)
-        print("crowd", name, dict(seen), file=sys.stderr, flush=True)
-        seen.clear()
-
-
-if __name__ == "__main__":
-    asyncio.run(main(*sys.argv[1:]))

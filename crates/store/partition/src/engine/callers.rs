@@ -30,6 +30,8 @@ pub enum Caller {
         call: Call,
         /// Among the partition's unanswered commands.
         _place: Holding,
+        /// How long after its arrival it may still be [waiting](super::line) for its turn.
+        patience: Duration,
     },
 }
 
@@ -51,6 +53,14 @@ impl Caller {
     pub fn task() -> (Self, oneshot::Receiver<Result<Paid>>) {
         let (caller, reply) = oneshot::channel();
         (Self::Task(caller), reply)
+    }
+
+    /// The store's own work has none, and is never refused.
+    pub fn deadline(&self) -> Option<tokio::time::Instant> {
+        match self {
+            Self::Task(_) => None,
+            Self::Node { call, patience, .. } => Some((call.started + *patience).into()),
+        }
     }
 
     pub fn answer(self, outcome: Result<Paid>) {

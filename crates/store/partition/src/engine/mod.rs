@@ -19,6 +19,7 @@ mod hosting;
 mod in_place;
 mod jobs;
 mod leader;
+mod line;
 mod machine;
 mod migrating;
 mod outbox;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use halyard_budget::{Claim, Class, Principal, Resources, Share, contain};
+use halyard_budget::{Claim, Class, Holding, Principal, Resources, Share, contain};
 use halyard_model::{Era, Error, Position};
 use halyard_protocol::{
     Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
@@ -102,11 +102,11 @@ fn take_in<C: Command>(
     store: Store,
     hosted: &Arc<Hosted>,
     claim: Claim,
-    Write { request, settles, stamp, sender, command, .. }: Write<C>,
+    Write { request, settles, class, stamp, sender, command, .. }: Write<C>,
     decide: Decide<C>,
     call: Call,
 ) {
-    let Ok(place) = hosted.unanswered.take(claim.principal, 1) else {
+    let Ok(place) = take_place(hosted, claim) else {
         return call.decline(Declined::Failed(overloaded()));
     };
     let inbox = match inbox(hosted) {
@@ -129,11 +129,16 @@ fn take_in<C: Command>(
                 Ok(encode(&txn.charged(&store.0.cluster, &sender, decide)?))
             })
         }),
-        caller: Caller::Node { call, _place: place },
+        caller: Caller::Node { call, _place: place, patience: class.patience() },
     };
     if let Err(SendError(Task { caller: Caller::Node { call, .. }, .. })) = inbox.send(task) {
         call.decline(hosted.elsewhere());
     }
+}
+
+fn take_place(hosted: &Hosted, claim: Claim) -> Result<Holding, Error> {
+    fail::fail_point!("partition.full", |_| Err(halyard_budget::overloaded()));
+    hosted.unanswered.take(claim.principal, 1)
 }
 
 pub(crate) fn serve_imports<C: Import>(store: &Store) {

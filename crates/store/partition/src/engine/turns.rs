@@ -2,7 +2,7 @@
 //! owners take turns, so that a busy or slow one delays only itself.
 
 use std::{
-    collections::{HashSet, VecDeque, hash_map::Entry},
+    collections::{HashSet, VecDeque},
     sync::Arc,
 };
 
@@ -11,8 +11,9 @@ use foldhash::HashMap;
 use halyard_budget::Gate;
 use halyard_model::Result;
 use halyard_protocol::{Command, absences::AwaitTurns};
+use tokio::time::Instant;
 
-use super::callers::Caller;
+use super::{callers::Caller, line::Line, serve::overloaded};
 use crate::Txn;
 
 type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
@@ -28,10 +29,16 @@ pub struct Task {
     pub caller: Caller,
 }
 
+impl Task {
+    fn refuse(self) {
+        self.caller.answer(Err(overloaded()));
+    }
+}
+
 #[derive(Default)]
 pub struct Turns {
     /// An owner is here while it has a turn under way or a task waiting.
-    waiting: HashMap<Arc<str>, VecDeque<Task>>,
+    waiting: HashMap<Arc<str>, Line<Task>>,
     /// Owners with a task waiting and no turn under way.
     ready: VecDeque<Arc<str>>,
     begun: u64,
@@ -50,13 +57,12 @@ impl Turns {
     }
 
     fn queue(&mut self, task: Task) {
-        match self.waiting.entry(task.owner.clone()) {
-            Entry::Vacant(vacant) => {
-                self.ready.push_back(task.owner.clone());
-                vacant.insert([task].into());
-            }
-            Entry::Occupied(mut tasks) => tasks.get_mut().push_back(task),
-        }
+        let line = self.waiting.entry(task.owner.clone()).or_insert_with(|| {
+            self.ready.push_back(task.owner.clone());
+            Line::default()
+        });
+        let deadline = task.caller.deadline();
+        line.push(Instant::now(), task, deadline).unwrap_or_else(Task::refuse);
     }
 
     pub fn has_ready(&self) -> bool {
@@ -67,7 +73,7 @@ impl Turns {
     pub fn begin(&mut self) -> Option<Task> {
         let owner = self.ready.pop_front()?;
         self.begun += 1;
-        self.waiting.get_mut(&owner)?.pop_front()
+        self.waiting.get_mut(&owner)?.pop(Instant::now(), Task::refuse)
     }
 
     /// A wait for the leader's time is the partition's delay. One for the owner's last command is not.

@@ -1,0 +1,137 @@
+//! The commands that wait for one owner's turn, and which of them are refused. No IO and no clock.
+//!
+//! The partition's gate sees only each owner's next command, so that a busy room holds back no other.
+//! A flood of a few rooms therefore passes it, and must be refused here, in the same way. A line may
+//! be long for a moment, as after a burst or behind one slow command. Once it stays long, this is
+//! overload, and the line is kept short so that admitted commands are quick again.
+
+use std::{collections::VecDeque, time::Duration};
+
+use tokio::time::Instant;
+
+/// A line is full when its first command has waited so long, and so many are waiting.
+const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 64);
+/// The same in an overload.
+const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(200), 16);
+/// The backlog stays short until nothing was refused for this long.
+const SHORT_FOR: Duration = Duration::from_secs(3);
+
+pub struct Line<T> {
+    waiting: VecDeque<Waiter<T>>,
+    refused_at: Option<Instant>,
+}
+
+struct Waiter<T> {
+    command: T,
+    came: Instant,
+    /// Only for one that joined a long line. A few may wait behind a slow command for as long as it takes.
+    deadline: Option<Instant>,
+}
+
+impl<T> Default for Line<T> {
+    fn default() -> Self {
+        Self { waiting: VecDeque::new(), refused_at: None }
+    }
+}
+
+impl<T> Line<T> {
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Gives the command back if it is refused. One without a deadline never is.
+    pub fn push(&mut self, now: Instant, command: T, deadline: Option<Instant>) -> Result<(), T> {
+        let is_overload = self.refused_at.is_some_and(|at| now < at + SHORT_FOR);
+        let (time, least) = if is_overload { SHORT_BACKLOG } else { USUAL_BACKLOG };
+        let deadline = deadline.filter(|_| self.waiting.len() >= least);
+        if deadline.is_some() && now >= self.waiting[0].came + time {
+            self.refused_at = Some(now);
+            return Err(command);
+        }
+        self.waiting.push_back(Waiter { command, came: now, deadline });
+        Ok(())
+    }
+
+    /// The next command. Those before it whose deadlines have passed are refused, but never the last of all.
+    pub fn pop(&mut self, now: Instant, mut refuse: impl FnMut(T)) -> Option<T> {
+        loop {
+            let Waiter { command, deadline, .. } = self.waiting.pop_front()?;
+            if self.is_empty() || deadline.is_none_or(|deadline| now < deadline) {
+                return Some(command);
+            }
+            self.refused_at = Some(now);
+            refuse(command);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_budget::LONGEST_WAIT;
+
+    use super::*;
+
+    const COMMAND_MS: u64 = 10;
+
+    /// For each command, when it came and how long it waited, in milliseconds.
+    #[derive(Default)]
+    struct Outcomes {
+        served: Vec<(u64, u64)>,
+        refused: Vec<(u64, u64)>,
+    }
+
+    /// `arrivals` is told the time, and how many commands are unanswered.
+    fn play(seconds: u64, mut arrivals: impl FnMut(u64, usize) -> usize) -> Outcomes {
+        let (start, mut line, mut all) = (Instant::now(), Line::default(), Outcomes::default());
+        for ms in 0..seconds * 1000 {
+            let now = start + Duration::from_millis(ms);
+            for _ in 0..arrivals(ms, line.waiting.len()) {
+                let refused = line.push(now, ms, Some(now + LONGEST_WAIT)).err();
+                all.refused.extend(refused.map(|came| (came, 0)));
+            }
+            if ms % COMMAND_MS == 0 {
+                let next = line.pop(now, |came| all.refused.push((came, ms - came)));
+                all.served.extend(next.map(|came| (came, ms - came)));
+            }
+        }
+        all
+    }
+
+    fn slowest(outcomes: &[(u64, u64)], from_ms: u64) -> u64 {
+        outcomes.iter().filter(|it| it.0 >= from_ms).map(|it| it.1).max().unwrap_or(0)
+    }
+
+    #[test]
+    fn three_times_a_rooms_capacity_is_refused_at_once_and_the_room_never_idles() {
+        let all = play(30, |ms, _| if ms % COMMAND_MS == 0 { 3 } else { 0 });
+        assert_eq!((all.served.len(), slowest(&all.refused, 0)), (3000, 0));
+        assert!(slowest(&all.served, 0) < 4000 && slowest(&all.served, 2000) < 1000);
+    }
+
+    #[test]
+    fn senders_who_keep_hundreds_under_way_are_refused_and_not_queued() {
+        let all = play(30, |_, unanswered| usize::from(unanswered < 250));
+        assert_eq!(all.served.len(), 3000);
+        assert!(slowest(&all.served, 2000) < 2500 && all.refused.len() > 3000);
+    }
+
+    #[test]
+    fn a_burst_is_served_until_its_deadline() {
+        let all = play(30, |ms, _| if ms == 0 { 2000 } else { 0 });
+        assert_eq!((all.served.len(), all.refused.len()), (501, 1499));
+        assert_eq!([slowest(&all.served, 0), slowest(&all.refused, 0)], [5000; 2]);
+    }
+
+    #[test]
+    fn a_few_wait_behind_a_slow_command_and_so_does_the_stores_own_work() {
+        let (start, mut line) = (Instant::now(), Line::default());
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let mut push = |nth, may_be_refused: bool| {
+            line.push(at(nth), nth, may_be_refused.then_some(at(nth) + LONGEST_WAIT)).is_ok()
+        };
+        assert!((0..64).all(|nth| push(nth, true)));
+        assert!(!push(64, true) && push(64, false));
+        let served = std::iter::from_fn(|| line.pop(at(100), |nth| panic!("{nth} is refused")));
+        assert!(served.eq(0..=64));
+    }
+}
