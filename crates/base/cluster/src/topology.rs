@@ -15,11 +15,12 @@ use itertools::Itertools;
 
 /// How many of the workers' relays the log's leader feeds.
 const TOP_RELAYS: usize = 12;
-/// How many relays one relay feeds. At Tern's peak each takes about 5 MB/s, of a small machine's 27.
-const RELAY_FAN_OUT: usize = 4;
+/// And how many of the stores'. At Tern's peak each relay and each follower costs it 1.3 MB/s.
+const TOP_STORES_RELAYS: usize = 3;
+/// How many of the workers' relays one of them feeds. At Tern's peak each takes about 6 MB/s with its
+/// bodies, of a small machine's 27. The stores' relays take no bodies.
+const RELAY_FAN_OUT: usize = 3;
 const RELAYS_PER_STORES_RELAY: usize = 5;
-/// And how many of the stores'.
-const TOP_STORES_RELAYS: usize = 4;
 /// The most nodes that may turn to the log at once. Its own relays and those just below them are fewer.
 const CALLERS_OF_LOG: usize = 88;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
@@ -313,14 +314,16 @@ mod tests {
         });
         let mut children = parents.counts();
         assert_eq!(children.remove(&None), Some(TOP_RELAYS + TOP_STORES_RELAYS));
-        assert!(children.values().all(|&count| count <= RELAY_FAN_OUT));
+        // The last twenty are the stores', and three of those share the other seventeen.
+        let most = |parent: &str| if parent < "node-080" { RELAY_FAN_OUT } else { 6 };
+        assert!(children.iter().all(|(parent, &count)| count <= most(parent.as_ref().unwrap())));
         let worker = Node::new("worker", [Role::Sync]);
         let mut used = (0..1000).flat_map(|n| relays_for(&map, &format!("sync-{n}"), &worker));
         assert!(used.all(|relay| !children.contains_key(&Some(relay))));
     }
 
     #[test]
-    fn the_stores_records_reach_the_top_through_four_relays_that_serve_no_worker() {
+    fn the_stores_records_reach_the_top_through_three_relays_that_serve_no_worker() {
         for relays in [20, 90] {
             let (map, store) = (map_of(Role::Relay, relays), Node::new("store", [Role::Store]));
             let way_up = |n| {
@@ -339,7 +342,7 @@ mod tests {
     fn numbered_workers_are_shared_out_evenly() {
         let (map, worker) = (map_of(Role::Relay, 100), Node::new("worker", [Role::Sync]));
         let relay_of = |n| relays_for(&map, &format!("sync-{n}"), &worker).remove(0);
-        assert_eq!((1..=315).map(relay_of).counts().values().all_equal_value(), Ok(&5));
+        assert_eq!((1..=285).map(relay_of).counts().values().all_equal_value(), Ok(&5));
     }
 
     #[test]
