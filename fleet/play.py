@@ -497,6 +497,8 @@ class SlicePart(Part):
         if self.workload["population"]["polls_by_shard"]:
             command += [f"--front={at(each, Port.FRONTS)}" for each in slices]
         environment = os.environ | {"HALYARD_ADMIN_PASSWORD": layout.admin_password}
+        plan = tomllib.loads((self.folder / "plan.toml").read_text())
+        environment["HALYARD_SIM_PARTITIONS"] = str(plan["partitions"])
         # Or each broken connection could cost a backtrace.
         environment["RUST_LIB_BACKTRACE"] = "0"
         stderr = subprocess.PIPE if part == self.machine else None

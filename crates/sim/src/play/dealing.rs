@@ -5,12 +5,19 @@
 //! Only polls move. If accounts did, a room's members would share a worker, as they never do in life.
 //! An audited device stays with its account's writes, since it is judged against their record.
 
+use std::num::NonZeroU64;
+
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{balancer::SHARDS, fronts::slice_of, workload::Plan};
 
 pub fn shard_of(user_id: &str) -> usize {
     xxh3_64(user_id.as_bytes()) as u32 as usize % SHARDS
+}
+
+/// Holds until a partition is split.
+pub fn partition_of(user_id: &str, partitions: NonZeroU64) -> u64 {
+    (xxh3_64(user_id.as_bytes()) >> u32::BITS) % partitions
 }
 
 impl Plan {

@@ -1,6 +1,6 @@
 //! Makes rooms and joins their members: as clients do, or in batches through the admin API.
 
-use std::{cmp::Reverse, collections::HashSet, time::Instant};
+use std::{cmp::Reverse, collections::HashSet, env, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,13 +9,22 @@ use rand::seq::SliceRandom;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use super::world::{World, each, each_within, imports_at_once};
+use super::{
+    dealing::partition_of,
+    world::{World, each, each_within, imports_at_once},
+};
 use crate::{
     Device, Method,
     homeserver::SET_UP_PATIENCE,
     homeserver::{is_transient, pause_after_refusal},
 };
 
+/// Of more slices only some import rooms. An import reads from nearly every partition, so all that are
+/// under way wait at the slowest store, and hundreds of them outlast their callers' patience there.
+const MOST_IMPORTERS: usize = 64;
+const MOST_IMPORTS_AT_ONCE: usize = 2 * MOST_IMPORTERS;
+/// A larger room takes so long that no other should wait for it.
+const MEMBERS_OF_A_HUGE_ROOM: usize = 20_000;
 const EVENTS_PER_IMPORT: usize = 500;
 const EVENTS_OF_AN_EMPTY_ROOM: usize = 6;
 /// A commit of so many fits in one Raft entry, so the room decides the next while it is replicated.
@@ -81,12 +90,19 @@ impl World {
 
     /// As [`Self::create_forked_room`].
     pub async fn create_plain_rooms(&self) -> Result<()> {
-        let ours = (0..self.plan.rooms.len())
-            .filter_map(|room| Some((room, self.session(self.creator(room)?)?)));
-        match self.homeserver.imports_rooms() {
-            true => self.import_all(ours.map(|(room, _)| room).collect()).await,
-            false => self.create_all_as_clients(ours.collect()).await,
+        let plain = (0..self.plan.rooms.len()).filter_map(|it| Some((it, self.creator(it)?)));
+        if self.homeserver.imports_rooms() {
+            let step = self.slices_per_importer();
+            let importer = |creator| self.plan.owner(creator) / step * step;
+            let ours = plain.filter(|&(_, creator)| importer(creator) == self.plan.slice.index);
+            return self.import_all(ours.map(|(room, _)| room).collect()).await;
         }
+        let ours = plain.filter_map(|(room, creator)| Some((room, self.session(creator)?)));
+        self.create_all_as_clients(ours.collect()).await
+    }
+
+    fn slices_per_importer(&self) -> usize {
+        self.plan.slice.count.div_ceil(MOST_IMPORTERS)
     }
 
     /// A room takes its joins in turn, so the largest start first, and hold up no others.
@@ -94,6 +110,8 @@ impl World {
         let size = |&room: &usize| self.plan.rooms[room].size;
         rooms.sort_by_key(|room| Reverse(size(room)));
         let small = rooms.split_off(rooms.partition_point(|room| size(room) > MEMBERS_PER_COMMIT));
+        let large =
+            rooms.split_off(rooms.partition_point(|room| size(room) > MEMBERS_OF_A_HUGE_ROOM));
         let (mut batches, mut events) = (Vec::<Vec<_>>::new(), EVENTS_PER_IMPORT);
         for room in small {
             if events >= EVENTS_PER_IMPORT {
@@ -103,12 +121,14 @@ impl World {
             events += EVENTS_OF_AN_EMPTY_ROOM + size(&room);
             batches.last_mut().expect("one was added").push(room);
         }
-        let import = |batches: Vec<_>, at_once| {
-            each_within(at_once, &self.plan, batches.into_iter().map(|batch| self.import(batch)))
+        let import = |batches: Vec<_>, at_once: usize| {
+            let imports = batches.into_iter().map(|batch| self.import(batch));
+            each_within(at_once * self.slices_per_importer(), &self.plan, imports)
         };
-        let (large, at_once) =
-            (rooms.into_iter().map(|room| vec![room]), imports_at_once(&self.homeserver));
-        tokio::try_join!(import(large.collect(), at_once / 3), import(batches, at_once)).map(drop)
+        let singly = |rooms: Vec<usize>| rooms.into_iter().map(|room| vec![room]).collect();
+        let at_once = imports_at_once(&self.homeserver).min(MOST_IMPORTS_AT_ONCE);
+        let (huge, large) = (import(singly(rooms), 1), import(singly(large), at_once / 3));
+        tokio::try_join!(huge, large, import(batches, at_once)).map(drop)
     }
 
     /// The server makes one room for an entry, however often it is sent.
@@ -132,12 +152,17 @@ impl World {
             self.entry(room, self.settings(room), members(room).take(MEMBERS_PER_COMMIT).collect())
         });
         let ids = self.homeserver.import_rooms(entries.collect()).await?;
+        let partitions = env::var("HALYARD_SIM_PARTITIONS").ok().and_then(|it| it.parse().ok());
         for (room, id) in rooms.into_iter().zip(ids) {
-            let rest = members(room).skip(MEMBERS_PER_COMMIT).collect_vec();
+            let mut rest = members(room).skip(MEMBERS_PER_COMMIT).collect_vec();
+            // A commit then reads its members' accounts from a few partitions, and not from one each.
+            if let Some(partitions) = partitions {
+                rest.sort_by_cached_key(|user| partition_of(user, partitions));
+            }
             let joins = rest.chunks(MEMBERS_PER_COMMIT);
             let joins = joins.map(|users| self.homeserver.import_members(&id, users)).collect_vec();
             stream::iter(joins).buffer_unordered(COMMITS_AT_ONCE).try_collect::<Vec<_>>().await?;
-            self.rooms[room].id.get_or_init(|| id);
+            self.rooms.get(room).map(|known| known.id.get_or_init(|| id));
         }
         Ok(())
     }

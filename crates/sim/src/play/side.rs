@@ -15,9 +15,12 @@ use super::{
     peers,
     pushes::{Gateway, set_pushers},
     target::{nth_address, start_remotes},
-    world::{World, each},
+    world::{World, each, each_within},
 };
 use crate::{Remotes, remote::SigningKey, workload::Plan};
+
+/// In the first slice, which has them all. Each takes some dozens of requests in a row.
+const FORKED_ROOMS_AT_ONCE: usize = 64;
 
 pub struct Side {
     pub remotes: Remotes,
@@ -74,18 +77,18 @@ impl Side {
         say("Creating rooms");
         let (rooms, homeserver) =
             (world.plan.forked_rooms(), world.homeserver.with_own_connections());
-        let casts =
-            each(&world.plan, rooms.iter().map(|&it| Cast::open_room(world, &homeserver, it)));
-        let found = |casts: Vec<Cast>| {
-            let servers = self.remotes.servers();
-            let found =
-                move |(&room, cast)| Actor::found(world.clone(), room, cast, servers.to_vec());
-            self.each(world, rooms.iter().zip(casts).map(found))
+        let open = |&room: &usize| Cast::open_room(world, &homeserver, room);
+        let found = async |(&room, cast)| {
+            let found = Actor::found(world.clone(), room, cast, self.remotes.servers().to_vec());
+            self.handle().spawn(found).await?
         };
         // One slice makes all the remote members' joins, in turn, so the rest goes on meanwhile.
         let (actors, ()) = if world.homeserver.imports_rooms() {
             let forked = async {
-                let actors = found(casts.await?).await?;
+                // A large room's joins do not wait until every other room has been opened.
+                let make = async |room| found((room, open(room).await?)).await;
+                let at_once = FORKED_ROOMS_AT_ONCE * world.plan.slice.count;
+                let actors = each_within(at_once, &world.plan, rooms.iter().map(make)).await?;
                 say("Creating rooms, the forked ones being ready");
                 Ok(actors)
             };
@@ -95,12 +98,14 @@ impl Side {
             tokio::try_join!(world.join_rooms(true), world.join_rooms(false))?;
             made
         } else {
+            let casts = each(&world.plan, rooms.iter().map(open));
             let (casts, ()) = tokio::try_join!(casts, world.create_plain_rooms())?;
             barrier.meet("created").await?;
             say("Joining rooms");
             world.join_rooms(true).await?;
             barrier.meet("forked").await?;
-            tokio::try_join!(found(casts), world.join_rooms(false))?
+            let actors = each(&world.plan, rooms.iter().zip(casts).map(found));
+            tokio::try_join!(actors, world.join_rooms(false))?
         };
         barrier.meet("joined").await?;
         if world.plan.workload.age_s.0 > 0.0 {

@@ -39,6 +39,8 @@ const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
 /// Hundreds of slices stand for a large cluster, and the first has all the forked rooms to make.
 const LEAST_PER_SLICE: usize = 24;
 const ACCOUNTS_PER_IMPORT: usize = 500;
+/// So many workers stand for so many partitions that an import costs its calls, and not its accounts.
+const WORKERS_FOR_DOUBLE_IMPORTS: usize = 64;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct Account {
@@ -163,6 +165,9 @@ impl World {
                 has_password: plan.population().passwords,
             });
         let (batch, at_once) = match homeserver.admin {
+            Some(_) if homeserver.urls().len() >= WORKERS_FOR_DOUBLE_IMPORTS => {
+                (2 * ACCOUNTS_PER_IMPORT, imports_at_once(&homeserver) / 2)
+            }
             Some(_) => (ACCOUNTS_PER_IMPORT, imports_at_once(&homeserver)),
             None => (1, SETUP_CONCURRENCY),
         };
