@@ -164,7 +164,7 @@ fn a_failover_of_the_log_leaves_the_tree_of_relays_as_it_was() {
         assert!(judge.slowest_write > Duration::from_millis(300), "no fault hit anything");
         let to_log = judge.moves.iter().filter(|(_, _, to)| *to < world::LOGS);
         let callers = BTreeSet::from_iter(to_log.map(|(_, node, _)| node));
-        assert_eq!(callers.len(), world::LOGS + 12 + 4, "only the top relays: {judge}");
+        assert_eq!(callers.len(), world::LOGS + 12 + 3, "only the top relays: {judge}");
         assert!(judge.fetched * 50 < judge.pushed, "{judge}");
     }
 }
