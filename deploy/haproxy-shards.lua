@@ -95,7 +95,7 @@ local last_down
 
 local function note_who_is_down()
     local now, count, long_down, down = seconds(), 0, 0, {}
-    local servers = core.backends["workers"].servers
+    local servers = core.backends["sync_nodes"].servers
     for name in pairs(servers) do
         count = count + 1
         long_down = long_down + (now > (up_at[name] or 0) + MOMENT_S and 1 or 0)
@@ -159,7 +159,7 @@ end
 local function catch_up()
     for _, name in ipairs(up) do
         local began = seconds()
-        local text = fetch(core.backends["workers"].servers[name])
+        local text = fetch(core.backends["sync_nodes"].servers[name])
         if text then
             holders, deal, read_at = text == deal and holders or parse(text), text, began
             return

@@ -33,7 +33,7 @@ tests:
             exp_annotations:
               summary: No node can follow the log, so nothing is written or synced. A majority of the log's nodes must be up.
 
-  - name: a bridge is down until any worker has reached it
+  - name: a bridge is down until any sync node has reached it
     interval: 1m
     input_series:
       - { series: 'halyard_bridge_transactions_total{instance="a", bridge="irc", outcome="sent"}', values: 9x40 }

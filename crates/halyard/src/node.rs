@@ -14,7 +14,7 @@ use halyard_log::{Origin, copies::Folder, doubts};
 use halyard_model::{ClusterMap, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
 use halyard_protocol::accounts::{GetSpace, Space};
-use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
+use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member, OpenError};
 use halyard_rooms::Server;
 use halyard_status::Monitor;
 use halyard_wire::Network;
@@ -441,11 +441,17 @@ pub(crate) fn open_disk(config: &Config) -> Result<Disk> {
     let Config { node, cluster, .. } = config;
     let is_only_copy = (node.has(Role::Log) && cluster.log.len() < 2)
         || (node.has(Role::Store) && cluster.first_stores.len() < 2);
-    Ok(Disk::open(DiskConfig {
+    let opened = Disk::open(DiskConfig {
         dir: node.data_dir.clone(),
         cluster: config.fingerprint()?.into(),
         node: node.name.clone(),
         replicated: !is_only_copy,
         quota_bytes: node.disk_quota_mib.map(|mib| mib.saturating_mul(1 << 20)),
-    })?)
+    });
+    match opened {
+        // The others name the directory themselves.
+        Err(OpenError::Io(error)) => Err(error)
+            .with_context(|| format!("cannot open the data directory {}", node.data_dir.display())),
+        opened => Ok(opened?),
+    }
 }

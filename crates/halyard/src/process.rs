@@ -15,9 +15,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 /// The libraries are silenced because they log every election, and whole events with content, and a
-/// merge that a stop cuts short as an error.
-const DEFAULT_LOG_FILTER: &str =
-    "warn,halyard=info,openraft=off,ruma_state_res=off,lsm_tree::compaction::worker=off";
+/// merge that a stop cuts short as an error. `lsm_tree` also asks at each start for a larger cache
+/// for the Raft log's files, which only a follower that is catching up reads.
+const DEFAULT_LOG_FILTER: &str = "warn,halyard=info,openraft=off,ruma_state_res=off,\
+    lsm_tree::compaction::worker=off,lsm_tree::tree=error";
 
 /// Each takes eight bytes of the kernel's.
 const FILES_FORESEEN: u64 = 1 << 17;

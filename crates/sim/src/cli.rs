@@ -87,7 +87,7 @@ pub struct RunArgs {
     /// Tell the first slice that this one is lost already (repeatable)
     #[arg(long, value_name = "I/N", requires_all = ["roll", "world"])]
     pub without: Vec<Slice>,
-    /// Check the workers all the time, as a load balancer does, and cut requests to one that hangs
+    /// Check the sync nodes all the time, as a load balancer does, and cut requests to one that hangs
     #[arg(long, requires = "roll")]
     pub health_checks: bool,
     /// Where each slice in turn passes on requests for its shards, with a port for each URL from

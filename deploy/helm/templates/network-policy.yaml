@@ -1,4 +1,4 @@
-# Workers believe the X-Forwarded-For of any pod that reaches them, so only the proxy may.
+# Sync nodes believe the X-Forwarded-For of any pod that reaches them, so only the proxy may.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

@@ -28,7 +28,7 @@ spec:
   replicas: {{ $set.replicas }}
   # A new cluster, and one that restarts whole, is ready only once its nodes have met.
   podManagementPolicy: Parallel
-  # Time for a worker to fill its shards and get them back, before the next one hands over its own.
+  # Time for a sync node to fill its shards and get them back, before the next one hands over its own.
   minReadySeconds: {{ eq $role "sync" | ternary 20 0 }}
   selector:
     matchLabels: {{- include "halyard.labels" $labels | nindent 6 }}

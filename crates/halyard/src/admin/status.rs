@@ -226,10 +226,12 @@ async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) 
     {
         writeln!(out, "\nA forced recovery would be refused: {why:#}.")?;
     } else if !awaited.is_empty() {
+        let (its, it, one) =
+            if awaited.len() == 1 { ("its", "it", "it") } else { ("their", "them", "one") };
         writeln!(
             out,
-            "\nStart {} with its data, which loses nothing. The other nodes need it to confirm \
-             that their own disks are up to date. Only if it is gone for good, start every other \
+            "\nStart {} with {its} data, which loses nothing. The other nodes need {it} to confirm \
+             that their own disks are up to date. Only if {one} is gone for good, start every other \
              node and run:\n\n    {admin} force-recovery --accept-lost-writes\n\n\
              That gives every client a full resync, and loses writes if one of the remaining \
              disks is an old copy.",

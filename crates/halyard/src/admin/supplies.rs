@@ -87,8 +87,11 @@ pub async fn last_backup(remote: &Remote, survey: &Survey) -> String {
     {
         return format!("The archive holds everything up to {} ago.", age(lag.as_millis() as u64));
     }
+    if survey.leader(GroupId::LOG).is_some() && survey.map.format() < SINCE {
+        return "The cluster notes its backups once the upgrade is finalized.".into();
+    }
     let read = async {
-        survey.leader(GroupId::LOG).filter(|_| survey.map.format() >= SINCE)?;
+        survey.leader(GroupId::LOG)?;
         halyard_moderation::read(&remote.visit().await.ok()?, ReadLastBackup).await.ok()
     };
     match timeout(PATIENCE, read).await.ok().flatten() {

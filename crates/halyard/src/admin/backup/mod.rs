@@ -13,10 +13,11 @@ mod source;
 use std::{
     fmt,
     fs::{self, File},
+    io::ErrorKind,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use halyard_archive::standing::Seat;
 use halyard_model::{Epoch, Era, Format, Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
@@ -101,8 +102,10 @@ fn hash_of(json: &str) -> String {
 impl Backup {
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join(MANIFEST_FILE);
-        let text = fs::read(&path).with_context(|| {
-            format!("cannot read {}; a backup that did not finish has none", path.display())
+        let text = fs::read(&path).map_err(|error| {
+            let is_absent = error.kind() == ErrorKind::NotFound;
+            let hint = if is_absent { "; a backup that did not finish has none" } else { "" };
+            anyhow!("cannot read {}{hint}: {error}", path.display())
         })?;
         let Manifest::<&RawValue> { version, hash, contents } =
             serde_json::from_slice(&text).with_context(|| damaged(&path))?;
