@@ -249,6 +249,7 @@ became of each decision.
 | [A lived-in workload, zones, and simulators that fail](a-lived-in-workload.md) | Three million rooms, zones that are cut off, and simulators that are late or lost | Stands |
 | [An independent check of 0.4.0](an-independent-check.md) | Records of clients under faults, judged against each promise | Stands |
 | [Checking repairs at random](checking-repairs-at-random.md) | Seeded splits, rollbacks and forcing, on real processes |
+| [A newcomer follows the manual](a-newcomer-follows-the-manual.md) | From nothing to three machines, a restore and an upgrade, and one command for the files of a release | Stands |
 | [Where the documents disagreed](where-the-documents-disagreed.md) | Which page was wrong, and where the system falls short |
 
 ## Records
