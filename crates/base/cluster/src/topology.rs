@@ -187,8 +187,11 @@ fn for_stores(relays: usize) -> Range<usize> {
 /// The places that a relay may ask, and its parent among them. The log feeds one that has none.
 fn above(place: usize, for_stores: &Range<usize>) -> (Range<usize>, Option<usize>) {
     if for_stores.contains(&place) {
+        // If only one would be left below them, it is spared that hop.
+        let has_children = for_stores.len() > TOP_STORES_RELAYS + 1;
         let top = for_stores.start..for_stores.start + TOP_STORES_RELAYS;
-        let parent = place.checked_sub(top.end).map(|nth| top.start + nth % TOP_STORES_RELAYS);
+        let nth_child = place.checked_sub(top.end).filter(|_| has_children);
+        let parent = nth_child.map(|nth| top.start + nth % TOP_STORES_RELAYS);
         return (parent.map_or(0..0, |_| top), parent);
     }
     let parent = place.checked_sub(TOP_RELAYS).map(|nth| nth / RELAY_FAN_OUT);
@@ -323,8 +326,8 @@ mod tests {
     }
 
     #[test]
-    fn the_stores_records_reach_the_top_through_three_relays_that_serve_no_worker() {
-        for relays in [20, 90] {
+    fn the_stores_records_reach_the_top_through_a_few_relays_that_serve_no_worker() {
+        for (relays, expected) in [(20, 4), (25, 3), (90, 3)] {
             let (map, store) = (map_of(Role::Relay, relays), Node::new("store", [Role::Store]));
             let way_up = |n| {
                 let first = relays_for(&map, &format!("store-{n}"), &store).into_iter().next();
@@ -333,7 +336,7 @@ mod tests {
                 std::iter::successors(first, parent).last().unwrap()
             };
             let tops = (0..200).map(way_up).unique().collect_vec();
-            assert_eq!(tops.len(), TOP_STORES_RELAYS);
+            assert_eq!(tops.len(), expected);
             assert!(tops.iter().all(|top| !takers_of_parcels(&map).contains(top)));
         }
     }
