@@ -15,6 +15,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use faults::Faults;
 use halyard_health::Reading;
 use halyard_model::Format;
+use itertools::Itertools;
 use world::{Shape, World};
 
 const SYNC: Duration = Duration::from_millis(1);
@@ -130,7 +131,7 @@ fn a_parcel_goes_only_to_the_relays_whose_workers_want_it() {
     assert_eq!(judge.shared_parcels.values().sum::<usize>(), judge.pushed + judge.fetched);
 }
 
-/// A fifth of the relays are the stores', and only four of those read from the log.
+/// A fifth of the relays are the stores', and only a few of those read from the log.
 #[test]
 fn further_relays_take_their_share_of_the_parcels() {
     let shapes = [20, 40, 80].map(|relays| Shape { relays, stores: 16, workers: 60, ..SMALL });
@@ -138,7 +139,12 @@ fn further_relays_take_their_share_of_the_parcels() {
         let judge = play(shape, Faults::None, 4, 1);
         assert!(judge.fetched * 25 < judge.pushed, "{judge}");
         let shared = || judge.shared_parcels.values();
-        assert!(shared().max().unwrap() * (relays / 5) * 2 < shared().sum::<usize>() * 3);
+        assert_eq!(shared().count(), relays / 5);
+        // The stores' commits are drawn at random, so a relay may have the busiest of them.
+        let commits = || judge.frontier.partitions.iter().map(|it| it.commit.0 as usize);
+        let busiest: usize = commits().k_largest(shape.stores / (relays / 5)).sum();
+        let due = shared().sum::<usize>() * busiest / commits().sum::<usize>();
+        assert!(shared().max().unwrap() * 10 < due * 11, "{judge}");
     }
 }
 
