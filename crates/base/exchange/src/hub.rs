@@ -8,7 +8,7 @@ use std::{
 };
 
 use halyard_health::{Reading, SHOWS_AFTER};
-use halyard_model::{Added, Error, Format, Hint, Parcel, ParcelId, Record};
+use halyard_model::{Added, Era, Error, Format, Hint, Parcel, ParcelId, Record};
 use halyard_schedule::{LONGEST_PERIOD, Load, Schedule};
 
 use crate::{
@@ -86,6 +86,8 @@ struct LineState {
     is_following: bool,
     /// The last took less than a period of the beats may.
     has_quick_rounds: bool,
+    /// Of its last answer.
+    era: Option<Era>,
     received_bytes: usize,
     confirmed_bytes: usize,
 }
@@ -244,6 +246,7 @@ impl Hub {
                 self.line.has_quick_rounds = now - sent < LONGEST_PERIOD;
             }
             if let Some(mark) = answer.mark {
+                self.line.era = Some(mark.era);
                 tail.confirm(mark, ask.began, now);
             }
             self.hand_out(answer);
@@ -263,13 +266,14 @@ impl Hub {
             self.search.closed(line, now);
             return self.actions.push(Action::Close(line));
         };
+        let is_new_era = self.line.era.zip(answer.mark).is_some_and(|(era, it)| era != it.era);
         if answer.number == FIRST_TRIP && self.source().is_some() && self.uplink.awaits_round() {
             // Or slow disks would make every other source seem faster than the present one.
             self.actions.push(Action::Up(line, self.trial(TRIP_WITH_DISKS)));
         } else if answer.number == TRIP_WITH_DISKS {
             // The same sync may have answered the node's own line. One more trip lets that arrive.
             self.actions.push(Action::Up(line, self.trial(LAST_TRIP)));
-        } else if self.search.answered(line, self.need(), now) {
+        } else if self.search.answered(line, self.need(), is_new_era, now) {
             self.line = LineState::default();
             let reads_feed = self.follows();
             let again = self.uplink.send_again(now).map(|ask| Up { reads_feed, ..ask.packet() });

@@ -4,8 +4,9 @@
 //! ask. It moves only to one that has answered much sooner than its line does. A source holds a
 //! trial until it can answer, so nobody polls for a new leader, and a slow log gets no more work.
 //!
-//! If a trial was held too, the trouble was with the log. A relay then gets time to pass the
-//! log's answer on, or its readers would all go to whichever source had it first.
+//! If a trial was held too, or a spare shows that the log has a new leader, the trouble was with the log.
+//! A relay then gets time to pass the log's answer on, or its readers would all go to whichever source
+//! had it first.
 //!
 //! A relay that still answers in time may say that it is slow. The node then tries its other sources
 //! in turn, and moves to the first that the [planner](halyard_health::Plan) finds better.
@@ -237,11 +238,13 @@ impl Search {
     }
 
     /// Ends a trial that has had its answer. Returns whether it has become the node's line.
-    pub fn answered(&mut self, line: LineId, need: Need, now: Instant) -> bool {
+    pub fn answered(&mut self, line: LineId, need: Need, is_new_era: bool, now: Instant) -> bool {
         let Some(trial) = self.take_trial(line) else { return false };
-        let was_held = self.trouble.is_some() && trial.opened + HELD_AFTER <= now;
+        // Spares are tried late, and so perhaps just as a slow election ends.
+        let blames_log = trial.opened + HELD_AFTER <= now || is_new_era && trial.source.is_spare;
+        let was_log = self.trouble.is_some() && blames_log;
         // Once for each ask, so that a relay which has failed too is left next time.
-        if was_held && self.is_on_node() && self.log_returned_at < need.waiting_since {
+        if was_log && self.is_on_node() && self.log_returned_at < need.waiting_since {
             (self.log_returned_at, self.trouble) = (Some(now), None);
             self.dropped.push(line);
             self.drop_trials();

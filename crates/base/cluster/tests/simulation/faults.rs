@@ -9,6 +9,7 @@ use crate::world::{Event, LOGS, World};
 
 /// Raft's, from a leader's failure until another leads.
 const ELECTION_MS: std::ops::Range<u64> = 380..560;
+const SLOW_ELECTION_MS: std::ops::Range<u64> = 750..1050;
 const STALL: Duration = Duration::from_millis(30);
 const STALLS_EVERY: Duration = Duration::from_millis(73);
 
@@ -21,6 +22,8 @@ pub enum Faults {
     StallingRelays,
     /// Only the log's leader fails, so no other node has a reason to leave its relay.
     DyingLeaders,
+    /// The same, with elections so long that nodes have begun to try their spare sources.
+    SlowElections,
     /// All relays hang at once, so that only spare sources answer.
     HangingRelays,
 }
@@ -40,7 +43,8 @@ impl World {
             .unwrap();
         let candidates = self.nodes.iter().enumerate().filter(|(_, node)| node.role == role);
         let candidates: Vec<_> = candidates.map(|(index, _)| index).collect();
-        let is_leaders_turn = role == Role::Log || self.faults == Faults::DyingLeaders;
+        let is_slow = self.faults == Faults::SlowElections;
+        let is_leaders_turn = role == Role::Log || self.faults == Faults::DyingLeaders || is_slow;
         let drawn = candidates.choose(&mut self.rng).copied().filter(|_| !is_leaders_turn);
         let victim = drawn.or(self.leader).unwrap_or(0);
         match self.rng.random_range(0..3) {
@@ -49,7 +53,8 @@ impl World {
             _ => self.pause(victim, until),
         }
         if self.leader.take_if(|leader| *leader == victim).is_some() {
-            let election = Duration::from_millis(self.rng.random_range(ELECTION_MS));
+            let takes_ms = if is_slow { SLOW_ELECTION_MS } else { ELECTION_MS };
+            let election = Duration::from_millis(self.rng.random_range(takes_ms));
             self.schedule(self.now + election, Event::Elect);
         }
         Duration::from_millis(next_ms)

@@ -159,20 +159,28 @@ fn twelve_relays_take_parcels_sideways_and_bring_them_down_with_the_feed() {
 }
 
 /// A relay that left its parent for the log would get no bodies, and its workers would fetch them all.
+fn assert_the_tree_stays(shape: Shape, faults: Faults, seed: u64) {
+    let mut world = World::new(shape, faults, seed);
+    // As on small machines, whose relays need some time to pass the new leader's answer on.
+    (world.network.lag, world.network.loss) = (Duration::from_millis(10), 0.0);
+    let judge = world.play(Duration::from_secs(13));
+    assert!(judge.slowest_write > Duration::from_millis(300), "no fault hit anything");
+    let to_log = judge.moves.iter().filter(|(_, _, to)| *to < world::LOGS);
+    let callers = BTreeSet::from_iter(to_log.map(|(_, node, _)| node));
+    assert_eq!(callers.len(), world::LOGS + 12 + 3, "only the top relays: {judge}");
+    assert!(judge.fetched * 50 < judge.pushed, "{judge}");
+}
+
 #[test]
 fn a_failover_of_the_log_leaves_the_tree_of_relays_as_it_was() {
     let shape = Shape { relays: 40, stores: 16, workers: 70, ..SMALL };
-    for seed in 0..2 {
-        let mut world = World::new(shape, Faults::DyingLeaders, seed);
-        // As on small machines, whose relays need some time to pass the new leader's answer on.
-        (world.network.lag, world.network.loss) = (Duration::from_millis(10), 0.0);
-        let judge = world.play(Duration::from_secs(13));
-        assert!(judge.slowest_write > Duration::from_millis(300), "no fault hit anything");
-        let to_log = judge.moves.iter().filter(|(_, _, to)| *to < world::LOGS);
-        let callers = BTreeSet::from_iter(to_log.map(|(_, node, _)| node));
-        assert_eq!(callers.len(), world::LOGS + 12 + 3, "only the top relays: {judge}");
-        assert!(judge.fetched * 50 < judge.pushed, "{judge}");
-    }
+    (0..2).for_each(|seed| assert_the_tree_stays(shape, Faults::DyingLeaders, seed));
+}
+
+#[test]
+fn so_does_one_that_ends_while_spare_sources_are_tried() {
+    let shape = Shape { relays: 40, stores: 16, workers: 40, commits_per_s: 100.0, ..SMALL };
+    assert_the_tree_stays(shape, Faults::SlowElections, 2);
 }
 
 #[test]

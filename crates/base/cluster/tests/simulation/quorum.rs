@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use halyard_exchange::{Answer, Down, Mark, Source, SourceKind, Up};
+use halyard_model::{Record, ReignKind};
 use rand::RngExt;
 
 use crate::{
+    faults::Faults,
     judge::Judge,
     network::{End, Packet},
     world::{Event, LOGS, Node, World},
@@ -20,6 +22,10 @@ impl World {
             return self.schedule(self.now + Duration::from_millis(100), Event::Elect);
         }
         self.leader = Some(up[self.rng.random_range(0..up.len())]);
+        if self.faults == Faults::SlowElections {
+            let reign = ReignKind::Ordinary.number(self.rng.random());
+            self.judge.order(vec![Record::Reign(reign)], self.now);
+        }
         (0..LOGS).for_each(|log| self.schedule(self.now, Event::Wake(log)));
     }
 
