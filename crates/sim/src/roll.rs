@@ -37,6 +37,9 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const OVERDUE: Duration = Duration::from_millis(400);
 /// In place of a call's number, for a call or an answer that only brings news of workers.
 const OUT_OF_TURN: u64 = 0;
+/// Packets of such news in an interval, after which a fall waits for the answers in turn. When all workers
+/// die at once, a packet for each worker and slice would fill a small machine for half a minute.
+const MOST_OUT_OF_TURN: usize = 400;
 const CALLS_UNTIL_THE_FIRST_IS_ABSENT: u64 = 3;
 const LOST_EXIT_CODE: i32 = 3;
 const LARGEST_PACKET_BYTES: usize = 1 << 16;
@@ -239,6 +242,7 @@ impl Roll {
             say_if_changed("Absent slices", last.absent.iter(), own.absent.iter());
             say_if_changed("Workers down", last.down.keys(), own.down.keys());
             last = own;
+            let mut out_of_turn = 0;
             for_an_interval(socket, |call, caller| {
                 let Some(answer) = self.register.lock().hear(call) else { return };
                 let bytes = serde_json::to_vec(&answer).unwrap_or_default();
@@ -247,7 +251,10 @@ impl Roll {
                     socket.send_to(&bytes, caller).ok();
                 } else if !answer.is_lost {
                     self.adopt(&answer, homeserver);
-                    callers.iter().for_each(|slice| _ = socket.send_to(&bytes, slice));
+                    if out_of_turn < MOST_OUT_OF_TURN {
+                        out_of_turn += callers.len();
+                        callers.iter().for_each(|slice| _ = socket.send_to(&bytes, slice));
+                    }
                 }
             });
             self.register.lock().sweep();
