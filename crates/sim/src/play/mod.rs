@@ -49,7 +49,7 @@ use tokio::{
     task::JoinSet,
     time::sleep,
 };
-use world::{World, each};
+use world::{World, each_within};
 
 use crate::{
     Homeserver,
@@ -70,6 +70,8 @@ const SPARE_FILES: usize = 1000;
 const FORK_BACKLOG: usize = 100_000;
 /// Typing notices go on expiring for minutes. What is later than this comes with the last sync.
 const STRAGGLERS_WAIT: Micros = 10_000_000;
+/// Over all slices. A huge room's stores set the pace, and any more would only be refused there and return.
+const FIRST_SYNCS_AT_ONCE: usize = 2048;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLES_PER_PROGRESS_LINE: u64 = 5;
 
@@ -366,7 +368,7 @@ impl Conductor<'_> {
             }
             Ok(())
         });
-        each(&world.plan, first_syncs).await?;
+        each_within(FIRST_SYNCS_AT_ONCE, &world.plan, first_syncs).await?;
         Ok(started.into_inner())
     }
 

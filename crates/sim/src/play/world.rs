@@ -36,7 +36,7 @@ use crate::{
 /// How many set-up requests are under way at once, over all slices and in one.
 const SETUP_CONCURRENCY: usize = 3072;
 const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
-/// Hundreds of slices stand for a large cluster, and the first has all the forked rooms to make.
+/// Hundreds of slices stand for a large cluster, and the first has all the forked rooms to see to.
 const LEAST_PER_SLICE: usize = 24;
 const ACCOUNTS_PER_IMPORT: usize = 500;
 /// So many workers stand for so many partitions that an import costs its calls, and not its accounts.
