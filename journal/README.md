@@ -17,7 +17,7 @@ became of each decision.
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
 | [A move has a price](a-move-has-a-price.md) | Shards and leads move only for slowness that lasts, at the pace of their takers, and shards go home | Stands. It misses its goal |
 | [Patience that adapts](patience-that-adapts.md) | We time elections ourselves, and wait longer while a whole group is slow | Stands |
-| [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, and starting nodes ask few others | Stands. It has not run on many machines |
+| [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, a parent has three children, and starting nodes ask few others | Stands |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
 | [Asks climb in a wave](asks-climb-in-a-wave.md) | Behind relays, one packet each way for each round of the log | **Replaced** by [one schedule](one-schedule.md) |

@@ -71,3 +71,20 @@ dropped at the first 429, and the rest back off. A message cannot be dropped, be
 
 The closing comparison cost the simulators 1.5 ms a device on real machines, and 0.1 on loopback. Each device reconnects then, and we
 suspect the search for a free port among those just closed, which loopback reuses. Polls now end with a reset. That is not confirmed.
+
+## On hundreds of machines
+
+With 60 stores and 140 slices, the world took 443 s and the first syncs 110. We first blamed the forked rooms, since they were ready late. The machines' samples show three other causes.
+
+| Part | Seen | Cause | Change |
+|---|---|---|---|
+| Accounts, 80 s | The stores were 35% busy for half of it | The log's leader was full without beats, and an import of 500 made a call for every eight accounts | From 64 workers on, an import has 1,000 |
+| Rooms, 200 s | One trio of stores was full, and the mean store 35 to 50% busy. Each of the three answered 150 queries a second after 8 s, and 250 to 400 more were withdrawn | Some 420 imports were under way, and each reads from nearly every partition. So all waited at the slowest, whose callers hedged and gave up | At most 64 slices import, with about three requests each |
+| The hall, 106 s if alone | 1,880 joins a second, with 63 calls from its store and 43 to others for each commit of 80 | Its members lie on all partitions | They join in the order of their partitions |
+| The forked rooms | All 203 were opened before the first got a remote member | | Each is made from start to end, 64 at a time |
+| First syncs | The hall's trio was full, mostly with packets. It answered 2,100 reads of a member a second, and refused 1,800 reads | 3,360 were under way, and all came to wait there | At most 2,048. With 432 slices it would have been 10,368 |
+
+**We do not know why that trio did so little.** Its processes used three times the CPU of other stores. A tenth of Tern on one machine, with a trio that shared one core with three busy loops, was made in 32 s and did not collapse.
+We suspect the path for queries that have waited for a disk, which starts only six for each round of a busy node's loop. The change avoids the load, and does not mend that.
+
+The room of 80,000 members has no cost that grows with it, as far as a flat profile shows. Alone it takes 30 s on one machine, which is 0.4 ms for a remote join. These changes were not timed apart, and one machine cannot show their gains.

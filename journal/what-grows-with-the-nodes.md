@@ -34,7 +34,7 @@ The same 300 nodes were started at one priority, each on one core, while compile
 | Its restart | 16; 52 s | 4; 67 | 2.7 million by 67 s | 93; 228 |
 
 So leaders stayed, and **the workers' search for rosters took the stores' time**: each looked for sixteen partitions at once, the same sixteen, before any had a leader. The last three changes answer that.
-**The start of 300 was not repeated with them.** On real machines, the build of the last two rows had 220 nodes healthy 12 s after they started at once.
+[With them it comes up](#a-third-pass). On real machines, the build of the last two rows had 220 nodes healthy 12 s after they started at once.
 
 | Found | Change |
 |---|---|
@@ -63,10 +63,59 @@ A stores' relay handed parcels to every workers' relay, in each beat. At 225 µs
 It now hands them to the twelve top relays. A further relay tells its parent its wants, and gets parcels in the packets of the feed, which it was sent anyway.
 With 10 stores' relays and 40 others, that is 120 sideways packets a beat instead of 400.
 
-The price is the parents' bytes. By reckoning a child takes 5 MB/s at Tern's peak, and a small machine sends 27, so a parent now has four children and not six.
-100 relays therefore have 63 that serve workers, where they had 68. **This is reckoned, and has not run on real machines.** The seeded simulation shows that twelve relays take
+The price is the parents' bytes. By reckoning a child takes 5 MB/s at Tern's peak, and a small machine sends 27, so a parent got four children and not six.
+[That was still too many](#the-bytes-of-the-tree). The seeded simulation shows that twelve relays take
 parcels, and that over 98% of the wanted bodies still come with their records, also in a tree of three levels. Clusters of up to 15 relays do not change, and nor does any before the finalize.
 If the parents turn out to fill first, `takers_of_parcels` is the one place that decides.
+
+## The bytes of the tree
+
+On [360 machines](the-redesign-on-machines.md#all-of-tern-on-360-machines), at Tern's peak, the feed was 1.3 MB/s for each reader, of which we reckon half to be typing. All bodies together were about 7.3.
+A parent now has three children, and the stores have three relays at the top. The last column is reckoned from the others, for 3 log nodes, 60 relays and 288 workers.
+
+| MB/s that it sends | Measured, with 5 log nodes, 35 relays and 120 workers | Reckoned |
+|---|---|---|
+| The log's leader | 26, to 16 relays and 4 followers | 22, to 15 and 2 |
+| A parent | 26, to four children | 18, to three |
+| A relay of workers | 18, to five | 20, to eight |
+| A relay of stores | 12 | 11 |
+
+Sixty relays are the most that fit in two levels. In a third, a parent's children want nearly all bodies, and it is back at 22 to 26 MB/s.
+
+| Option for the log's leader | Verdict |
+|---|---|
+| Three top relays for the stores, not four | Chosen. If there are only four, all stay at the top: in the seeded simulation the hop took the p99 of twenty relays over its bound, to 47 ms |
+| Nine top relays for the workers | On paper. Only 27 would then serve workers, and be full instead |
+| The stores' relays do not follow the feed | On paper. It saves 4 MB/s, but they answer for the map and the frontier from it |
+| A shorter record for typing | On paper. It would gain most, and needs a format |
+
+## A third pass
+
+Three log nodes, 45 relays, 90 stores and 162 workers of `5db284ca` were started at once by `fleet local`. Each was pinned to one of 15 cores, on a machine that also compiled. The load was a hundredth of Tern. This is one run.
+
+| | |
+|---|---|
+| A new cluster, until every node is healthy | 20 s |
+| A restart: half of the stores and workers; all | 7 s; 10 s |
+| The log's leader is killed, twice: the slowest write | 403 and 481 ms |
+| A parent relay is killed: the same | 114 ms |
+| Bodies fetched a second, of about 3,400: before; in those trials; after each | 3.0; 3.3 to 5.5; 0.4 and 0.9 |
+| Promises | All were kept, and every device was compared |
+
+Reading the code for 1,000 machines then found two faults that such a run cannot show.
+
+**A slow election still took the tree apart.** A reader stays with its relay if its trial was held for 100 ms. But it first tries the log itself 800 ms after an ask, so an election that ended just then held no such trial.
+Now a spare's answer also counts against the log if it names a new era. These are seeded simulations of 40 relays, with elections of 750 to 1,050 ms.
+
+| Seeds 0 to 2 | Before | After |
+|---|---|---|
+| Nodes that wrongly moved to the log | 0, 14 and 23 | None |
+| Bodies fetched, of about 16,000 | 150, 529 and 796 | 29, 0 and 0 |
+| The slowest write, s | 1.06, 1.16 and 1.16 | 1.04, 1.24 and 1.18 |
+
+The rule is only for spares, so that it adds nothing to the loss of a zone, in which another of a node's own relays answers.
+
+**The simulator's first slice told every slice of each worker's fall.** A restart of 288 workers under 432 slices would have cost it 124,000 packets. It now stops after 400 in a quarter of a second, and the rest goes with the regular answers.
 
 ## Not bounded
 
@@ -74,6 +123,8 @@ If the parents turn out to fill first, `takers_of_parcels` is the one place that
 |---|---|
 | A connection for each pair of a worker and a store | Commands go straight to the stores, and a pair has one every few seconds. It costs a store about 90 KiB for each worker, so 36 MB with 400, and one that is idle for five minutes closes |
 | Each worker reads each partition's roster when it starts | That is one call for each pair, on a connection that commands need anyway. Through a relay, the same bytes would come from fewer machines |
+| Workers' reports of warm shards, and their requests for a licence's scope | Each goes to the log's leader as a call of its own, up to six a second for a worker, but only while its holdings change |
+| The reads of a huge room's members, in first syncs | They all go to one trio of stores, which took 100 s for 200,000 |
 | A workers' relay's bytes | They follow its readers, and standbys add to them. Only more relays help |
 
 A logout no longer calls every worker: see [licences by shard](standbys-copy-from-memory.md).
