@@ -119,6 +119,7 @@
 | [Of two users who joined at once, one stayed joined on her own server alone](two-joins-undo-each-other.md) | Model-run test of several servers | Fixed |
 | [Four ways in which we and Synapse stayed apart](what-synapse-drops-is-not-made-up-for.md) | Random honest use | Fixed, with a rest |
 | [A worker that resumed sent redacted text](a-resumed-worker-sent-redacted-text.md) | Model-run test of recorded requests | Fixed |
+| [A request that was held up sent redacted text](a-held-up-request-sent-redacted-text.md) | CI | Fixed |
 | [Our last user was out of a room here, and joined everywhere else](our-last-user-stays-joined-elsewhere.md) | Random honest use | Fixed |
 | [A fast clock dropped events that had got 200](a-fast-clock-drops-a-tray.md) | Model's reading of every use of the clock | Fixed |
 | [A server got 503 just after the partition with its keys had returned](a-server-got-503-after-its-keys-partition-returned.md) | Rerun of an earlier bug's script | Fixed |

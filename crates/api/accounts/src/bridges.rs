@@ -45,7 +45,9 @@ async fn ping(
         let (status, code) = match failure {
             Failure::NoUrl => (StatusCode::BAD_REQUEST, "M_URL_NOT_SET"),
             Failure::TimedOut => (StatusCode::GATEWAY_TIMEOUT, "M_CONNECTION_TIMEOUT"),
-            Failure::Unreachable(_) => (StatusCode::BAD_GATEWAY, "M_CONNECTION_FAILED"),
+            Failure::Unreachable(_) | Failure::Withdrawn => {
+                (StatusCode::BAD_GATEWAY, "M_CONNECTION_FAILED")
+            }
             Failure::Status(status, text) => {
                 (body["status"], body["body"]) = (status.into(), text.into());
                 (StatusCode::BAD_GATEWAY, "M_BAD_STATUS")

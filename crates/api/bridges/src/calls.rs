@@ -3,10 +3,9 @@
 use std::{fmt, sync::OnceLock, time::Duration};
 
 use halyard_cluster::outlet::Outlet;
+use halyard_peers::Clearance;
 use halyard_protocol::bridges::Registration;
-use reqwest::{
-    Client, Method, RequestBuilder, StatusCode, Url, header::CONTENT_TYPE, redirect::Policy,
-};
+use reqwest::{Client, Method, RequestBuilder, StatusCode, Url, redirect::Policy};
 use serde::de::IgnoredAny;
 
 const CONNECTED_WITHIN: Duration = Duration::from_secs(5);
@@ -16,6 +15,8 @@ const LARGEST_ANSWER: usize = 1 << 20;
 pub enum Failure {
     NoUrl,
     TimedOut,
+    /// The body's clearance had expired, and was not renewed.
+    Withdrawn,
     Unreachable(String),
     /// Any status but a success, or a success without JSON, as from a proxy in front of the bridge.
     Status(u16, String),
@@ -26,7 +27,7 @@ impl Failure {
     /// one that serves no lookups leaves them to its web framework.
     pub fn is_outage(&self) -> bool {
         match self {
-            Self::NoUrl | Self::Status(404, _) => false,
+            Self::NoUrl | Self::Withdrawn | Self::Status(404, _) => false,
             Self::TimedOut | Self::Unreachable(_) => true,
             Self::Status(_, body) => !is_json(body.as_bytes()),
         }
@@ -42,6 +43,7 @@ impl fmt::Display for Failure {
         match self {
             Self::NoUrl => write!(f, "The bridge's registration has no `url`"),
             Self::TimedOut => write!(f, "The bridge did not answer in time"),
+            Self::Withdrawn => write!(f, "The request was withdrawn"),
             Self::Unreachable(cause) => write!(f, "The bridge cannot be reached: {cause}"),
             Self::Status(200..300, _) => write!(f, "The bridge's answer is not JSON"),
             Self::Status(status, _) => write!(f, "The bridge answered with status {status}"),
@@ -71,7 +73,7 @@ pub struct Call<'a> {
     /// What follows `/_matrix/app/v1`.
     pub path: &'a [&'a str],
     pub query: &'a [(String, String)],
-    pub json: Option<Vec<u8>>,
+    pub json: Option<(&'a [u8], Clearance<'a>)>,
     pub timeout: Duration,
 }
 
@@ -82,7 +84,14 @@ impl Caller {
 
     pub async fn call(&self, bridge: &Registration, call: Call<'_>) -> Result<Vec<u8>, Failure> {
         self.outlet.require_open().await.map_err(|why| Failure::Unreachable(why.to_string()))?;
-        let (mut response, mut body) = (self.request(bridge, call)?.send().await?, Vec::new());
+        let request = self.request(bridge, &call)?;
+        let sent = match call.json {
+            Some((json, clearance)) => {
+                clearance.send(request, json.to_vec().into(), RequestBuilder::send).await
+            }
+            None => Some(request.send().await),
+        };
+        let (mut response, mut body) = (sent.ok_or(Failure::Withdrawn)??, Vec::new());
         while body.len() < LARGEST_ANSWER
             && let Some(chunk) = response.chunk().await?
         {
@@ -96,7 +105,7 @@ impl Caller {
         }
     }
 
-    fn request(&self, bridge: &Registration, call: Call) -> Result<RequestBuilder, Failure> {
+    fn request(&self, bridge: &Registration, call: &Call) -> Result<RequestBuilder, Failure> {
         let mut url =
             bridge.url.as_ref().and_then(|it| Url::parse(it).ok()).ok_or(Failure::NoUrl)?;
         let path = ["_matrix", "app", "v1"].iter().chain(call.path);
@@ -107,14 +116,7 @@ impl Caller {
             client.connect_timeout(CONNECTED_WITHIN).redirect(Policy::none()).no_proxy().build()
         });
         let client = client.as_ref().map_err(|error| Failure::Unreachable(error.to_string()))?;
-        let request = client
-            .request(call.method, url)
-            .query(call.query)
-            .bearer_auth(&bridge.hs_token)
-            .timeout(call.timeout);
-        Ok(match call.json {
-            Some(json) => request.header(CONTENT_TYPE, "application/json").body(json),
-            None => request,
-        })
+        let request = client.request(call.method.clone(), url).query(call.query);
+        Ok(request.bearer_auth(&bridge.hs_token).timeout(call.timeout))
     }
 }

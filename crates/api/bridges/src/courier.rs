@@ -26,8 +26,10 @@ mod upkeep;
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
+use futures::FutureExt;
 use halyard_cluster::stamped;
 use halyard_model::{Added, Cursor, Error, Frontier, PartitionId, Position, Result};
+use halyard_peers::Clearance;
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
@@ -45,7 +47,10 @@ use tokio::{
 };
 
 use self::{gather::Gathered, heard::Heard};
-use crate::{Bridges, calls::Call};
+use crate::{
+    Bridges,
+    calls::{Call, Failure},
+};
 
 const TAKEN_WITHIN: Duration = Duration::from_secs(60);
 /// People wait for a bridge that has come back.
@@ -311,6 +316,30 @@ impl Courier<'_> {
         }
     }
 
+    /// Fails if another has been stored. `heard_at` is a moment before which every record has been heard.
+    async fn check_newest(
+        &self,
+        transaction: &At<Transaction>,
+        mut heard_at: Instant,
+    ) -> Result<()> {
+        while heard_at.elapsed() > NEWEST_FOR {
+            heard_at = self.catch_up().await?;
+        }
+        match self.heard.borrow().last_begun > transaction.position {
+            true => Err(Error::unavailable("another sync node has delivered this transaction")),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether it is still to be sent, and with this body.
+    async fn is_unchanged(&self, transaction: &At<Transaction>, json: &[u8]) -> Result<bool> {
+        let heard_at = self.catch_up().await?;
+        self.check_registration().await?;
+        let items = self.gather_again(transaction).await?.items;
+        self.check_newest(transaction, heard_at).await?;
+        Ok(body::render(&items, &transaction.value.typing).as_deref() == Some(json))
+    }
+
     /// Tries until the bridge has it.
     async fn deliver(
         &self,
@@ -318,10 +347,11 @@ impl Courier<'_> {
         fresh: Option<Fresh>,
     ) -> Result<Delivery> {
         let Transaction { id, typing, .. } = &transaction.value;
-        let mut newest_at = fresh.as_ref().map(|it| it.at);
-        let mut ready = fresh.filter(|it| it.at.elapsed() < NEWEST_FOR).and_then(|it| it.gathered);
+        let (mut checked_at, mut ready) = match fresh {
+            Some(Fresh { at, gathered }) if at.elapsed() < NEWEST_FOR => (at, gathered),
+            _ => (self.catch_up().await?, None),
+        };
         let (name, mut failing_since) = (&self.bridge.id, None);
-        let mut is_second_reading = false;
         loop {
             self.check_registration().await?;
             let Gathered { items, names, end } = match ready.take() {
@@ -342,22 +372,17 @@ impl Courier<'_> {
                 self.refused.send_if_modified(|refused| refused.take().is_some());
                 Ok(Delivery::Taken { end, had_any })
             };
-            let is_stale = |at: Option<Instant>| at.is_none_or(|at| at.elapsed() > NEWEST_FOR);
-            // A pause may have hidden a redaction or a removal. Only once, or slow reads would stop it.
-            is_second_reading = is_stale(newest_at) && !is_second_reading;
-            while is_stale(newest_at) {
-                newest_at = Some(self.catch_up().await?);
-            }
-            if is_second_reading {
-                continue;
-            }
-            if self.heard.borrow().last_begun > transaction.position {
-                return Err(Error::unavailable("another sync node has delivered this transaction"));
-            }
+            self.check_newest(transaction, checked_at).await?;
             let Some(json) = json else { return taken(had_any) };
-            let (path, json) = (&["transactions", &id.to_string()], Some(json));
+            let check =
+                || self.is_unchanged(transaction, &json).map(|it| it.unwrap_or(false)).boxed();
+            let clearance = Clearance { checked_at, check_again: &check };
+            let (path, json) = (&["transactions", &id.to_string()], Some((&*json, clearance)));
             let call = Call { method: Method::PUT, path, query: &[], json, timeout: TAKEN_WITHIN };
             let sent = self.bridges.caller.call(self.bridge, call).await;
+            if matches!(sent, Err(Failure::Withdrawn)) {
+                return Err(Error::unavailable("the transaction has changed while it was held up"));
+            }
             let outcome = if sent.is_ok() { "sent" } else { "failed" };
             metrics::counter!("halyard_bridge_transactions_total", "bridge" => name.clone(), "outcome" => outcome).increment(1);
             let Err(error) = sent else {
@@ -370,7 +395,7 @@ impl Courier<'_> {
                 Instant::now()
             });
             sleep(back_off(since.elapsed()).min(LONGEST_PAUSE)).await;
-            newest_at = Some(self.catch_up().await?);
+            checked_at = self.catch_up().await?;
         }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use halyard_model::{Error, Result};
+use halyard_peers::Clearance;
 use halyard_protocol::bridges::Registration;
 use reqwest::Method;
 use ruma::{RoomAliasId, UserId};
@@ -78,12 +79,12 @@ impl Bridges {
         transaction: Option<&str>,
     ) -> Result<Duration, Failure> {
         let body = transaction.map_or_else(|| json!({}), |id| json!({ "transaction_id": id }));
-        let (json, began) = (Some(body.to_string().into()), Instant::now());
+        let (body, began) = (body.to_string(), Instant::now());
         let call = Call {
             method: Method::POST,
             path: &["ping"],
             query: &[],
-            json,
+            json: Some((body.as_bytes(), Clearance::unconditional())),
             timeout: ANSWERED_WITHIN,
         };
         self.caller.call(bridge, call).await.map(|_| began.elapsed())

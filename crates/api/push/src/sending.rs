@@ -1,15 +1,16 @@
 //! Calls a pusher's gateway, and tries again until it is done.
 //!
 //! Just before each call, the pusher, the rules and the event are looked at again as of a fence. So the
-//! call heeds every removal, setting and logout.
+//! call heeds every removal, setting and logout. One that is held up after that has its [`Clearance`] renewed.
 
 use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::try_join_all};
 use halyard_model::{Error, Result};
+use halyard_peers::Clearance;
 use halyard_protocol::push::{Badge, DropPusher, NotePushFailing};
 use serde_json::Value;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     choosing,
@@ -122,12 +123,11 @@ impl Turn<'_> {
 
     /// Or deleted.
     async fn until_replaced(&self, tried: &Target) {
-        let version = |it: &Target| (it.stored.pusher.set_ts, it.stored.pusher.settings.clone());
         loop {
             self.reader.watcher.changed.notified().await;
             self.reader.forget_target();
             let now = async { self.reader.target(&*self.reader.shared.fence().await?).await };
-            if now.await.ok().flatten().as_deref().map(version) != Some(version(tried)) {
+            if !now.await.ok().flatten().is_some_and(|now| is_set_alike(&now, tried)) {
                 return;
             }
         }
@@ -139,6 +139,7 @@ impl Turn<'_> {
         let (mut awaited, mut notification) = (None, Cow::Borrowed(notification));
         loop {
             // Whatever waits between this and the call starts the loop again.
+            let checked_at = Instant::now();
             let log = shared.fence().await?;
             let Some(target) = reader.target(&log).await? else { return Ok(None) };
             let mut is_withheld = target.stored.is_locked;
@@ -167,16 +168,38 @@ impl Turn<'_> {
                 awaited = Some(take_place().await);
                 continue;
             };
-            let outcome = self.call(&target, &notification).await;
-            return Ok(Some((target, outcome)));
+            if let Some(outcome) = self.call(&target, &notification, checked_at).await {
+                return Ok(Some((target, outcome)));
+            }
         }
     }
 
-    async fn call(&self, target: &Target, notification: &Notification) -> Outcome {
+    /// Whether [`Self::attempt`] would still make the same call.
+    async fn is_unchanged(&self, target: &Target, notification: &Notification) -> Result<bool> {
+        let (reader, log) = (self.reader, self.reader.shared.fence().await?);
+        let now = reader.target(&log).await?;
+        if !now.is_some_and(|now| is_set_alike(&now, target) && !now.stored.is_locked) {
+            return Ok(false);
+        }
+        let Some(scene) = &notification.about else { return Ok(true) };
+        Ok(reader.rules(&log).await?.judge_as(&scene.rules) && !reader.is_gone(&log, scene).await?)
+    }
+
+    /// `None` if it was held up, and something has changed meanwhile.
+    async fn call(
+        &self,
+        target: &Target,
+        notification: &Notification,
+        checked_at: Instant,
+    ) -> Option<Outcome> {
+        let check =
+            || self.is_unchanged(target, notification).map(|it| it.unwrap_or(false)).boxed();
+        let clearance = Clearance { checked_at, check_again: &check };
         let (body, id) = (notification.body(target, self.badge), &self.reader.watcher.id);
-        let answer = self.reader.shared.ctx.peers.notify_gateway(&target.url, &body).await;
+        let answer = self.reader.shared.ctx.peers.notify_gateway(&target.url, &body, clearance);
+        let answer = answer.await.transpose()?;
         count(if answer.is_ok() { "sent" } else { "failed" });
-        match answer {
+        Some(match answer {
             Ok(answer) => {
                 let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
                 let mut rejected = answer["rejected"].as_array().into_iter().flatten();
@@ -191,7 +214,7 @@ impl Turn<'_> {
                 tracing::debug!(%error, user = %id.user, "a push failed");
                 Outcome::Failed
             }
-        }
+        })
     }
 
     /// If this is lost, giving up comes a little later, or the next success makes up for it.
@@ -201,6 +224,11 @@ impl Turn<'_> {
         _ = Box::pin(self.reader.shared.ctx.cluster.write(note)).await;
         self.reader.forget_target();
     }
+}
+
+fn is_set_alike(one: &Target, other: &Target) -> bool {
+    let (one, other) = (&one.stored.pusher, &other.stored.pusher);
+    one.set_ts == other.set_ts && one.settings == other.settings
 }
 
 async fn wait_to_retry(pause: Duration) {

@@ -115,6 +115,8 @@ pub enum Receipt {
     Doubted(Error),
     /// It or its proxy has a fault of its own, or stumbles over a payload.
     Failed(Error),
+    /// It was not sent, since its clearance had expired and was not renewed.
+    Withdrawn,
 }
 
 pub fn receipt(server: &ServerName, reply: Response<Bytes>) -> Result<Receipt> {

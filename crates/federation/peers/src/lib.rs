@@ -5,6 +5,7 @@
 
 mod address;
 mod answers;
+mod clearance;
 mod discovery;
 mod dns;
 mod events;
@@ -23,6 +24,7 @@ use std::{
 
 pub use address::is_public;
 pub use answers::{Receipt, bad_answer};
+pub use clearance::Clearance;
 pub use dns::{Dns, Srv, System as SystemDns};
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use bytes::{Bytes, BytesMut};
+use futures::FutureExt;
 use halyard_budget::contain;
 use halyard_identity::{Identity, canonical, canonical_at_any_depth, defused};
 use halyard_model::{Error, Json, Result};
@@ -20,11 +21,11 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::{
-    Limits, Peers,
+    Clearance, Limits, Peers,
     answers::{self, Receipt, not_from},
     keys::Need,
     now_ms,
-    transport::read_body,
+    transport::{read_body, response_to},
 };
 
 /// A peer may need a while to fetch the parents of what we sent.
@@ -125,6 +126,7 @@ impl Peers {
         server: &ServerName,
         id: u128,
         payloads: &[Payload],
+        clearance: Clearance<'_>,
     ) -> Result<Receipt> {
         self.admit(server).await?;
         let (mut pdus, mut edus) = (Vec::new(), Vec::new());
@@ -146,20 +148,21 @@ impl Peers {
             list(&pdus),
         );
         let uri = format!("/_matrix/federation/v1/send/{id:x}");
-        let request = (Method::PUT, uri.as_str(), body.into());
+        let check = || {
+            async move { (clearance.check_again)().await && self.admit(server).await.is_ok() }
+                .boxed()
+        };
+        let clearance = Clearance { checked_at: clearance.checked_at, check_again: &check };
         self.0
             .resources
             .on_a_tab(async {
-                let attempt = self.transport().await?.attempt(
-                    self.identity(),
-                    server,
-                    request,
-                    TRANSACTION.time,
-                );
-                answers::receipt(
-                    server,
-                    read_body(attempt.await?, TRANSACTION.response_bytes).await?,
-                )
+                let (transport, request) =
+                    (self.transport().await?, (Method::PUT, &*uri, body.as_bytes()));
+                let request =
+                    transport.signed(self.identity(), server, request, TRANSACTION.time).await?;
+                let sent = clearance.send(request, body.into(), |it| response_to(server, it));
+                let Some(response) = sent.await else { return Ok(Receipt::Withdrawn) };
+                answers::receipt(server, read_body(response?, TRANSACTION.response_bytes).await?)
             })
             .await
     }

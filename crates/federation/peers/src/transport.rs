@@ -126,32 +126,32 @@ impl Transport {
         &self,
         identity: &Identity,
         server: &ServerName,
-        request: (Method, &str, Bytes),
-        time: Duration,
-    ) -> Result<reqwest::Response> {
-        successful(server, self.attempt(identity, server, request, time).await?).await
-    }
-
-    /// As [`Self::begin`], but returns a response of any status.
-    pub async fn attempt(
-        &self,
-        identity: &Identity,
-        server: &ServerName,
         (method, uri, body): (Method, &str, Bytes),
         time: Duration,
     ) -> Result<reqwest::Response> {
+        let mut request = self.signed(identity, server, (method, uri, &body), time).await?;
+        if !body.is_empty() {
+            request = request.header(CONTENT_TYPE, "application/json").body(body);
+        }
+        successful(server, response_to(server, request).await?).await
+    }
+
+    /// The request that is signed for `body`, and does not have it yet.
+    pub async fn signed(
+        &self,
+        identity: &Identity,
+        server: &ServerName,
+        (method, uri, body): (Method, &str, &[u8]),
+        time: Duration,
+    ) -> Result<RequestBuilder> {
         let (client, base) = self.route(server).await?;
         let url = Url::parse(&format!("{}{uri}", base.as_str().trim_end_matches('/')))
             .map_err(Error::invalid_param)?;
         // Sign the path as the URL parser spells it, less the prefix that a proxy takes off.
         let uri = url[url::Position::BeforePath..].strip_prefix(base.path().trim_end_matches('/'));
         let uri = uri.ok_or_else(|| Error::invalid_param("an id may not be a relative path"))?;
-        let signature = authorization(identity, server, &method, uri, &body);
-        let mut request = client.request(method, url).header(AUTHORIZATION, signature);
-        if !body.is_empty() {
-            request = request.header(CONTENT_TYPE, "application/json").body(body);
-        }
-        response_to(server, request.timeout(time)).await
+        let signature = authorization(identity, server, &method, uri, body);
+        Ok(client.request(method, url).header(AUTHORIZATION, signature).timeout(time))
     }
 
     /// Follows a URL that `server` gave, if that is HTTPS at a public address.
@@ -169,7 +169,10 @@ impl Transport {
     }
 }
 
-async fn response_to(server: &ServerName, request: RequestBuilder) -> Result<reqwest::Response> {
+pub async fn response_to(
+    server: &ServerName,
+    request: RequestBuilder,
+) -> Result<reqwest::Response> {
     request.send().await.map_err(|error| {
         let causes = std::iter::successors(error.source(), |&cause| cause.source());
         let cause = causes.last().map_or("no answer".to_owned(), ToString::to_string);

@@ -12,7 +12,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use halyard_identity::Identity;
 use halyard_model::{Error, Json, Result};
-use halyard_peers::{Checked, KeyArchive, PeerSettings, Peers, adopt_keys, former_keys, now_ms};
+use halyard_peers::{
+    Checked, Clearance, KeyArchive, PeerSettings, Peers, adopt_keys, former_keys, now_ms,
+};
 use halyard_protocol::{
     notary::{KeyDocument, SaveKeyDocument},
     outgoing::{Payload, SaveServerKeys, ServerKey},
@@ -150,7 +152,9 @@ impl Remote {
     async fn request_signed_with(&self, seed: u8) -> http::Request<Bytes> {
         let edu = Payload::Edu(Json::of(&json!({ "content": { "fraction": 0.5 } })));
         let them = self.node("them.test", seed).await;
-        them.send_transaction(server_name!("us.test"), 1, &[edu]).await.unwrap();
+        them.send_transaction(server_name!("us.test"), 1, &[edu], Clearance::unconditional())
+            .await
+            .unwrap();
         self.requests.lock().pop().unwrap()
     }
 }
@@ -320,7 +324,14 @@ async fn ruma_accepts_our_signature() {
     let remote = Remote::default();
     let pdu = Payload::Pdu(Json::of(&event(&key(1), 1)));
     let them = remote.node("them.test", 1).await;
-    them.send_transaction(server_name!("us.test"), 1, &[pdu.clone(), pdu]).await.unwrap();
+    them.send_transaction(
+        server_name!("us.test"),
+        1,
+        &[pdu.clone(), pdu],
+        Clearance::unconditional(),
+    )
+    .await
+    .unwrap();
     let request = remote.requests.lock().pop().unwrap();
     let keys =
         [("them.test".into(), [(key(1).key_id().into(), key(1).public_key())].into())].into();
@@ -335,7 +346,9 @@ async fn fractions_are_sent_as_python_writes_them_however_they_were_queued() {
     let fractions = [0.00001, -1.5e-7, 0.0001, 0.5, -0.0, 1e15, 1e16, 1.25e100, 2_f64.powi(-25)];
     let them = remote.node("them.test", 1).await;
     let edu = Payload::Edu(Json::of(&fractions));
-    them.send_transaction(server_name!("us.test"), 1, &[edu]).await.unwrap();
+    them.send_transaction(server_name!("us.test"), 1, &[edu], Clearance::unconditional())
+        .await
+        .unwrap();
     let body = remote.requests.lock().pop().unwrap().into_body();
     let wanted = "[1e-05,-1.5e-07,0.0001,0.5,-0.0,1000000000000000.0,1e+16,1.25e+100,\
                   2.9802322387695312e-08]";

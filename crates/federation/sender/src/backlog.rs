@@ -268,6 +268,13 @@ impl Backlog {
         }
     }
 
+    /// Whether [`refresh`](Self::refresh) would change nothing.
+    pub fn is_current(&self, transaction: &Transaction) -> bool {
+        let durable = &transaction.payloads[transaction.payloads.len() - transaction.held..];
+        let held = transaction.places.iter().map(|place| &self.held[*place].owed.shared.payload);
+        held.eq(durable)
+    }
+
     pub fn delivered(&mut self, transaction: Transaction) {
         for place in transaction.places.into_iter().rev() {
             let held = self.held.remove(place).expect("only a delivery takes from what is held");

@@ -10,12 +10,12 @@ use std::{
 };
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
 use halyard_model::{CommitNo, Error, Frontier, PartitionId, Result};
-use halyard_peers::{Receipt, now_ms};
+use halyard_peers::{Clearance, Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
     outgoing::{
@@ -203,14 +203,22 @@ impl Destination {
     ) -> Option<Outcome> {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
-        let mut has_waited =
-            transaction.waits_since_ms.is_some_and(|at| now_ms().abs_diff(at) > NEW_FOR_MS);
+        let age_ms = transaction.waits_since_ms.map_or(0, |at| now_ms().abs_diff(at));
+        let mut new_since =
+            started.checked_sub(Duration::from_millis(age_ms)).filter(|_| age_ms <= NEW_FOR_MS);
         let outcome = loop {
-            if std::mem::replace(&mut has_waited, true) {
-                let log = persist(|| self.confirm_ownership(sender)).await;
-                self.learn_of_redactions(sender, &log, transaction).await;
+            let is_new = new_since.is_some();
+            let checked_at = new_since.take().unwrap_or_else(Instant::now);
+            if !is_new {
+                self.learn_of_redactions(sender, transaction).await;
                 self.backlog().refresh(transaction);
             }
+            let transaction = &*transaction;
+            let check = || {
+                let learnt = self.learn_of_redactions(sender, transaction);
+                learnt.map(|()| self.backlog().is_current(transaction)).boxed()
+            };
+            let clearance = Clearance { checked_at, check_again: &check };
             let began = Instant::now();
             let blame = failing.suspicion.blame(began, held_of(transaction), aside.has_refused());
             let attempt = async {
@@ -218,10 +226,11 @@ impl Destination {
                     self.offer_aside(sender, aside, blame).await?;
                 }
                 let tries = if transaction.held > 1 { 1 } else { TRIES };
-                self.offer(sender, id, &transaction.payloads, tries, blame).await
+                self.offer(sender, (id, &transaction.payloads, clearance), tries, blame).await
             };
             let error = match attempt.await {
-                Ok(outcome) => break outcome,
+                Ok(Some(outcome)) => break outcome,
+                Ok(None) => continue,
                 Err((error, trouble)) => {
                     failing.suspicion.note(trouble, began);
                     error
@@ -272,11 +281,13 @@ impl Destination {
     }
 
     /// Word of one may still be on its way. A partition that does not answer stops no other's events.
-    async fn learn_of_redactions(&self, sender: &Sender, log: &Frontier, of: &Transaction) {
+    async fn learn_of_redactions(&self, sender: &Sender, of: &Transaction) {
+        let log = &*persist(|| self.confirm_ownership(sender)).await;
         let rows = self.backlog().rows_of(of);
         let reads = rows.into_iter().map(|(partition, rows)| async move {
             let read = sender.cluster.read_partition(log, partition, ReadRedactedRows(rows));
-            timeout(REDACTIONS_READ_WITHIN, read).await.ok()?.ok()
+            let read = sender.cluster.unless_down(partition, read);
+            timeout(REDACTIONS_READ_WITHIN, read).await.ok()??.ok()
         });
         for pdu in join_all(reads).await.into_iter().flatten().flatten() {
             self.backlog().redact(&sender.pool.share(Payload::Pdu(pdu)));
@@ -302,12 +313,17 @@ impl Destination {
                 aside.end_round(Instant::now());
                 return Ok(());
             };
-            let Ok(payloads) = try_join_all(taken.iter().map(|it| as_it_reads(sender, it))).await
-            else {
+            let read = || try_join_all(taken.iter().map(|it| as_it_reads(sender, it)));
+            let checked_at = Instant::now();
+            let Ok(payloads) = read().await else {
                 aside.unreadable(Instant::now());
                 return Ok(());
             };
-            match self.offer(sender, rand::random(), &payloads, 1, blame).await? {
+            let check = || read().map(|now| now.is_ok_and(|now| now == payloads)).boxed();
+            let clearance = Clearance { checked_at, check_again: &check };
+            let offered = self.offer(sender, (rand::random(), &payloads, clearance), 1, blame);
+            let Some(outcome) = offered.await? else { continue };
+            match outcome {
                 Outcome::Indigestible if taken.len() > 1 => most = taken.len() / 2,
                 Outcome::Indigestible => {
                     aside.after = last;
@@ -337,20 +353,23 @@ impl Destination {
     }
 
     /// A failure counts against the payloads only if an empty transaction is then taken. A
-    /// misconfigured server refuses everything, and must keep its order.
+    /// misconfigured server refuses everything, and must keep its order. `None` if they were withdrawn.
     async fn offer(
         &self,
         sender: &Sender,
-        id: u128,
-        payloads: &[Payload],
+        (id, payloads, clearance): (u128, &[Payload], Clearance<'_>),
         tries: usize,
         blame: Blame,
-    ) -> Result<Outcome, (Error, Trouble)> {
-        let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
+    ) -> Result<Option<Outcome>, (Error, Trouble)> {
+        let (peers, server) = (&sender.peers, &self.server);
         for _ in 0..tries {
             sender.pace.take_turn().await;
-            let (error, is_final) = match send(id, payloads).await {
-                Ok(Receipt::Taken) => return Ok(Outcome::Done),
+            let (error, is_final) = match peers
+                .send_transaction(server, id, payloads, clearance)
+                .await
+            {
+                Ok(Receipt::Taken) => return Ok(Some(Outcome::Done)),
+                Ok(Receipt::Withdrawn) => return Ok(None),
                 Ok(Receipt::Refused(error)) => (error, true),
                 Ok(Receipt::Failed(error)) if blame < Blame::Failures => {
                     return Err((error, Trouble::Fails));
@@ -360,14 +379,16 @@ impl Destination {
                 }
                 Ok(Receipt::Doubted(error) | Receipt::Failed(error)) | Err(error) => (error, false),
             };
-            if !matches!(send(rand::random(), &[]).await, Ok(Receipt::Taken)) {
+            let empty =
+                peers.send_transaction(server, rand::random(), &[], Clearance::unconditional());
+            if !matches!(empty.await, Ok(Receipt::Taken)) {
                 return Err((error, Trouble::TakesNothing));
             }
             if is_final {
                 break;
             }
         }
-        Ok(Outcome::Indigestible)
+        Ok(Some(Outcome::Indigestible))
     }
 
     async fn set_aside(&self, sender: &Sender, transaction: &Transaction) {

@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use halyard_model::{Error, Json, Result};
-use http::header::CONTENT_TYPE;
 use reqwest::{Client, Url};
 use ruma::{OwnedServerName, ServerName};
 
 use super::{Transport, read_body, response_to};
-use crate::{Peers, address::permits, answers};
+use crate::{Clearance, Peers, address::permits, answers};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -42,11 +41,19 @@ impl Peers {
         self.0.transport.gateway(url).map(drop)
     }
 
-    /// The body of the gateway's answer.
-    pub async fn notify_gateway(&self, url: &str, body: &Json) -> Result<Bytes> {
+    /// The body of the gateway's answer. `None` if the notification was withdrawn.
+    pub async fn notify_gateway(
+        &self,
+        url: &str,
+        body: &Json,
+        clearance: Clearance<'_>,
+    ) -> Result<Option<Bytes>> {
         let (client, name, url) = self.transport().await?.gateway(url)?;
-        let request = client.post(url).header(CONTENT_TYPE, "application/json");
-        let response = response_to(&name, request.body(body.as_str().to_owned()).timeout(PATIENCE));
-        answers::of_gateway(&name, read_body(response.await?, ANSWER_BYTES).await?)
+        let (request, body) = (client.post(url).timeout(PATIENCE), body.as_str().to_owned().into());
+        let Some(response) = clearance.send(request, body, |it| response_to(&name, it)).await
+        else {
+            return Ok(None);
+        };
+        answers::of_gateway(&name, read_body(response?, ANSWER_BYTES).await?).map(Some)
     }
 }
