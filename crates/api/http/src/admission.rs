@@ -2,7 +2,7 @@
 
 use std::{any::TypeId, time::Duration};
 
-use halyard_budget::{Access, Claim, Class, LONGEST_WAIT, Principal, overloaded, work_of};
+use halyard_budget::{Access, Claim, Class, Principal, overloaded, work_of};
 use halyard_model::Result;
 use http::Method;
 use ruma::api::client::{
@@ -13,6 +13,9 @@ use crate::{Connection, Incoming, Limiter, Services, shortcuts::is_frequent};
 
 /// Even the longest message counts against its sender's rate as only a few requests.
 const WORK_PER_REQUEST: u32 = 4;
+
+/// After a restart. A client that is refused backs off, and would still be away when the devices are back.
+const WAIT_FOR_DEVICES: Duration = Duration::from_secs(20);
 
 /// The next one makes up for one that was refused.
 pub(crate) fn is_signal<R: 'static>() -> bool {
@@ -32,7 +35,7 @@ impl Incoming {
         principal: Principal,
     ) -> Result<()> {
         if is_frequent::<R>() && !self.is_repeat {
-            let patience = if is_signal::<R>() { Duration::ZERO } else { LONGEST_WAIT };
+            let patience = if is_signal::<R>() { Duration::ZERO } else { WAIT_FOR_DEVICES };
             self.unless_abandoned(services.worker.let_devices_return(patience).await?)?;
         }
         let class = match self.access() {

@@ -31,6 +31,7 @@ use crate::{
     links::{Links, Seeds},
     pauses::FIRST_PAUSE,
     payers::{Meter, payer},
+    read_batches::ReadBatches,
     reads,
     route::Answer,
     stamps,
@@ -47,6 +48,7 @@ pub struct Cluster(Arc<Shared>);
 struct Shared {
     links: Arc<Links>,
     bodies: Bodies,
+    read_batches: ReadBatches,
     frontiers: Batcher<(), Arc<Frontier>>,
     roll_calls: RollCalls,
     throttle: halyard_budget::Throttle,
@@ -91,6 +93,7 @@ impl Cluster {
         };
         Self(Arc::new(Shared {
             bodies: Bodies::start(links.clone()),
+            read_batches: ReadBatches::new(links.clone()),
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             roll_calls: roll_calls(&links),
             warmth: Default::default(),
@@ -272,7 +275,18 @@ impl Cluster {
         partition: PartitionId,
         query: Q,
     ) -> Result<Q::Reply> {
-        reads::read(&self.0.links, frontier, partition, query).await
+        reads::read(&self.0.links, None, frontier, partition, query).await
+    }
+
+    /// The same for one of a crowd of reads, which [share their calls](crate::read_batches). The
+    /// cluster's format must have those, and the caller bounds how many wait.
+    pub async fn read_in_batch<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> Result<Q::Reply> {
+        reads::read(&self.0.links, Some(&self.0.read_batches), frontier, partition, query).await
     }
 
     /// Asks every partition. The replies are in the order of the partitions.

@@ -20,6 +20,7 @@ mod outages;
 pub mod outlet;
 mod pauses;
 mod payers;
+pub mod read_batches;
 mod reads;
 mod rounds;
 mod route;

@@ -8,13 +8,15 @@ use halyard_budget::{self as budget, Class, largest_answer, memory_for};
 use halyard_model::{Error, Frontier, PartitionId, Result};
 use halyard_protocol::{Allowance, Measured, Query, Read};
 
-use crate::links::Links;
+use crate::{links::Links, read_batches::ReadBatches};
 
-const FIRST_ALLOWANCE_BYTES: usize = 256 << 10;
+pub const FIRST_ALLOWANCE_BYTES: usize = 256 << 10;
 const GROWTH: usize = 16;
 
+/// With `batches`, the first attempt at a short read goes in one of them.
 pub async fn read<Q: Query>(
     links: &Links,
+    batches: Option<&ReadBatches>,
     frontier: &Frontier,
     partition: PartitionId,
     query: Q,
@@ -23,12 +25,17 @@ pub async fn read<Q: Query>(
         return Err(Error::unavailable(format!("partition-{partition} is of another history")));
     }
     links.learn_splits(&frontier.map);
-    let ask = async |allowance| {
-        let (horizon, query) = (frontier.horizon(partition), query.clone());
-        let read = Read { partition, horizon, allowance, query };
-        let measured = match read.query.is_heavy() {
-            true => links.ask_replica(partition, read).await?,
-            false => links.read_quickly(partition, read).await?,
+    let ask = async |allowance: Allowance| {
+        let horizon = || frontier.horizon(partition);
+        let batched = match batches.filter(|_| !(allowance.is_raised || query.is_heavy())) {
+            Some(batches) => Box::pin(batches.ask(partition, horizon(), &query)).await?,
+            None => None,
+        };
+        let read = || Read { partition, horizon: horizon(), allowance, query: query.clone() };
+        let measured = match batched {
+            Some(measured) => measured,
+            None if query.is_heavy() => links.ask_replica(partition, read()).await?,
+            None => links.read_quickly(partition, read()).await?,
         };
         match measured {
             Measured::Within { reply, bytes, .. } => {

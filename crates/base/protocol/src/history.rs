@@ -67,6 +67,10 @@ request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
         self.users.len() > 1
     }
 
+    fn batch_size(&self) -> usize {
+        self.users.len()
+    }
+
     /// All members of a huge room come to its one partition.
     fn is_heavy(&self) -> bool {
         self.users.len() >= MANY_USERS

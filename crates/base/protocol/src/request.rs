@@ -78,6 +78,11 @@ pub trait Query: Portable {
         false
     }
 
+    /// Of such a query: about how many short reads it stands for, if it can tell.
+    fn batch_size(&self) -> usize {
+        usize::MAX
+    }
+
     /// For a query whose size depends on what it asks.
     fn lane(&self) -> Lane {
         if self.is_long() { Lane::Bulk } else { Self::LANE }

@@ -22,6 +22,7 @@ mod one_dead;
 mod presence;
 mod purging;
 mod pushing;
+mod restarts;
 mod searching;
 mod secrets;
 mod site;

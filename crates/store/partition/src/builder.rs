@@ -14,7 +14,7 @@ use halyard_protocol::{Command, Import, Portable, Query, Stamp};
 
 use crate::{
     Rows, Txn, View,
-    engine::{Store, serve_command, serve_imports, serve_query},
+    engine::{AnswerEncoded, Store, encoded, serve_command, serve_imports, serve_query},
     erasure::EraseInBody,
     halves::OwnerInValue,
     ledger::Summary,
@@ -57,6 +57,8 @@ type FillAccount = fn(&Rows, &mut AccountCommit);
 #[derive(Default)]
 pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
+    /// The quick queries, which may also come in a batch.
+    pub(crate) batched_queries: HashMap<&'static str, AnswerEncoded>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     pub(crate) merging_jobs: Vec<&'static str>,
     pub(crate) jobs_that_run_ahead: Vec<&'static str>,
@@ -136,7 +138,9 @@ impl Builder {
         answer: impl Fn(&View, Q) -> Result<Q::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
         self.mounts.push(|store| serve_query::<Q>(store, Pace::Quick));
-        self.register_answer(answer)
+        let answer = self.register_answer(answer).handler::<Answer<Q>>(Q::NAME);
+        self.batched_queries.insert(Q::NAME, encoded::<Q>(answer));
+        self
     }
 
     fn register_answer<Q: Query>(

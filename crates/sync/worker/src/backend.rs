@@ -76,6 +76,16 @@ pub trait Backend: Send + Sync + 'static {
         query: Q,
     ) -> impl Future<Output = Result<Q::Reply>> + Send;
 
+    /// One of a crowd of reads, which [share their calls](halyard_cluster::read_batches).
+    fn read_in_batch<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> impl Future<Output = Result<Q::Reply>> + Send {
+        self.read(frontier, partition, query)
+    }
+
     /// A read that nobody waits for.
     fn read_ahead<Q: Query>(
         &self,
@@ -196,6 +206,15 @@ impl Backend for Live {
         query: Q,
     ) -> Result<Q::Reply> {
         self.cluster.read_partition(frontier, partition, query).await
+    }
+
+    async fn read_in_batch<Q: Query>(
+        &self,
+        frontier: &Frontier,
+        partition: PartitionId,
+        query: Q,
+    ) -> Result<Q::Reply> {
+        self.cluster.read_in_batch(frontier, partition, query).await
     }
 
     async fn borrow_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {

@@ -36,12 +36,22 @@ use crate::{
 };
 
 pub const CATCH_UPS_AT_ONCE: usize = 64;
+/// Of devices whose reads go in batches. A few for each of hundreds of partitions, so that those fill.
+const RETURNS_AT_ONCE: usize = 1024;
 /// For the reads under way to one partition. More would only wait there.
 const CATCH_UP_READ_PERMITS: usize = 128;
 
+/// How a device that is catching up reads the stores.
+#[derive(Clone, Copy)]
+pub enum Reading {
+    InBatches,
+    /// Each read takes so many of its partition's permits.
+    OneByOne(u32),
+}
+
 tokio::task_local! {
-    /// Set while the task works for a device that is catching up, to the permits that each read takes.
-    pub static CATCHING_UP: u32;
+    /// Set while the task works for such a device.
+    pub static CATCHING_UP: Reading;
 }
 
 #[derive(Clone)]
@@ -94,6 +104,8 @@ pub struct Shared<B> {
     /// Locked last.
     pub scoping: Mutex<Scoping>,
     pub catch_ups: Semaphore,
+    /// For devices that read [in batches](Reading::InBatches).
+    pub returns: Semaphore,
     /// For devices whose token is later than `lately`.
     pub handovers: Semaphore,
     /// The position about 30 s ago, or when this worker began.
@@ -153,6 +165,7 @@ impl<B: Backend> Shared<B> {
             sightings: Sightings::default(),
             scoping: Mutex::default(),
             catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
+            returns: Semaphore::new(RETURNS_AT_ONCE),
             handovers: Semaphore::new(CATCH_UPS_AT_ONCE),
             catch_up_reads: PerPartition::default(),
             counters: Counters {
@@ -196,11 +209,16 @@ impl<B: Backend> Shared<B> {
     pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
         let partition = frontier.map.partition_of(query.owner());
         let reads = || Semaphore::new(CATCH_UP_READ_PERMITS);
+        self.counters.store_reads.increment(1);
         let _permit = match CATCHING_UP.try_get() {
-            Ok(n) => self.catch_up_reads.get_or_init(partition, reads).acquire_many(n).await.ok(),
+            Ok(Reading::InBatches) => {
+                return Box::pin(self.backend.read_in_batch(frontier, partition, query)).await;
+            }
+            Ok(Reading::OneByOne(permits)) => {
+                self.catch_up_reads.get_or_init(partition, reads).acquire_many(permits).await.ok()
+            }
             Err(_) => None,
         };
-        self.counters.store_reads.increment(1);
         self.backend.read(frontier, partition, query).await
     }
 }

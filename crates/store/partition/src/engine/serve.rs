@@ -205,7 +205,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             let upto = horizon.ordered.commit;
             hosted.reach_horizon(&store, &horizon).await?;
             hosted.require_migrated_at(upto)?;
-            let threads = &store.0.threads;
+            let (threads, size) = (&store.0.threads, query.batch_size());
             let readers = match (query.is_long(), query.is_batch()) {
                 (true, _) => &threads.long_queries,
                 (_, true) => &threads.batches,
@@ -230,7 +230,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             let waits = (is_short && readers.waits.are_long()).then(|| readers.waits.clone());
             let reply = if is_short
                 && waits.is_none()
-                && let Some(reply) = readers.run_in_place(hurried()).await.transpose()
+                && let Some(reply) = readers.run_in_place(size, hurried()).await.transpose()
             {
                 reply.flatten()
             } else {
@@ -241,7 +241,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
                     Some(waits) => waits.observe(|| read(view())),
                     None => read(view()),
                 };
-                readers.run(observed).await
+                readers.run_batch(size, observed).await
             };
             took.record(started.elapsed());
             reply.map_err(Declined::Failed)
@@ -261,7 +261,7 @@ async fn set_aside(
     Ok(Some(share))
 }
 
-fn measure<T: Serialize>(
+pub(super) fn measure<T: Serialize>(
     view: &View,
     reply: Result<T, Error>,
     allowance: Allowance,

@@ -28,8 +28,8 @@ const CORES_PER_LONG_QUERY: usize = 4;
 /// Enough for 3,000 commands a second that each wait for 5 ms.
 const WAITING_COMMANDS_PER_CORE: usize = 16;
 const WAITING_COMMANDS_MAX: usize = 128;
-/// In short reads.
-const WORK_OF_A_BATCH: u32 = 32;
+/// In short reads. That is a round of the gate, so a larger batch would wait no longer.
+const MOST_WORK_OF_A_BATCH: usize = 32;
 
 pub struct Threads {
     pub queries: Readers,
@@ -97,7 +97,7 @@ impl Threads {
 }
 
 impl Readers {
-    async fn admit(&self) -> Result<SemaphorePermit<'_>> {
+    async fn admit(&self, batch_size: usize) -> Result<SemaphorePermit<'_>> {
         let admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
         // Workers have shared their reads out among users already, so here they go in order.
         let claim = |work| Claim {
@@ -107,7 +107,9 @@ impl Readers {
         };
         match &self.role {
             Role::GivesWay(gate) => _ = gate.enter(claim(1)).await?,
-            Role::Loads(gate) => gate.wait_for_turn(claim(WORK_OF_A_BATCH)).await,
+            Role::Loads(gate) => {
+                gate.wait_for_turn(claim(batch_size.min(MOST_WORK_OF_A_BATCH) as u32)).await
+            }
             Role::Apart | Role::GoesFirst(_) => {}
         }
         Ok(admitted)
@@ -127,9 +129,10 @@ impl Readers {
     /// For short work.
     pub async fn run_in_place<T: Send + 'static>(
         &self,
+        batch_size: usize,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let _admitted = self.admit().await?;
+        let _admitted = self.admit(batch_size).await?;
         let (waits, work) = (self.waits.clone(), self.queued(work));
         self.in_place.run(move || waits.observe(work)).await
     }
@@ -138,7 +141,16 @@ impl Readers {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let _admitted = self.admit().await?;
+        self.run_batch(usize::MAX, work).await
+    }
+
+    /// With many workers most batches are small, and then several share a round of the gate.
+    pub async fn run_batch<T: Send + 'static>(
+        &self,
+        size: usize,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let _admitted = self.admit(size).await?;
         self.run_admitted(work).await.map_err(Error::unavailable)?
     }
 
@@ -168,8 +180,8 @@ mod tests {
         // It tries for 10 ms, so that rounds can end.
         let count_let_in = async |readers: &Readers| {
             let mut count = 0;
-            while count < 1000 && timeout(Duration::from_millis(10), readers.admit()).await.is_ok()
-            {
+            let admit = || timeout(Duration::from_millis(10), readers.admit(usize::MAX));
+            while count < 1000 && admit().await.is_ok() {
                 count += 1;
             }
             count

@@ -1,7 +1,8 @@
 //! The first answer to a device whose token is older than this worker's knowledge of its user.
 //!
-//! After a restart that is every device at once. Only a few catch up at a time, so that they wait
-//! here, and not in the stores' queues in front of devices that are already up to date.
+//! After a restart that is every device at once. Their reads go in batches, one at a time to each partition,
+//! so they wait here, and not in the stores' queues in front of devices that are already up to date.
+//! First syncs read much more, and so only a few are made at a time.
 //! A device that another worker has just answered is still owed promptness, and waits for none of them.
 
 use std::{
@@ -12,6 +13,7 @@ use std::{
 };
 
 use halyard_budget as budget;
+use halyard_cluster::read_batches::ReadBatch;
 use halyard_model::{Error, Position};
 use tokio::time::{Instant, timeout};
 
@@ -20,7 +22,7 @@ use crate::{
     Backend,
     cache::user::{Halt, User},
     load::{PATIENCE, pause_after_failure},
-    shared::{CATCH_UPS_AT_ONCE, CATCHING_UP},
+    shared::{CATCH_UPS_AT_ONCE, CATCHING_UP, Reading},
 };
 
 /// A huge account, or one that needs a dead partition, goes on without keeping others out. Its
@@ -64,25 +66,37 @@ impl<B: Backend> Poll<'_, B> {
         matches!(&self.token, Ok(Some(token)) if token.position > lately)
     }
 
+    /// A token of lost history makes the answer as large as a first one.
+    fn may_read_in_batches(&self) -> bool {
+        let log = self.shared.published.now();
+        matches!(&self.token, Ok(Some(token)) if log.vouches_for(token.era, token.position))
+            && !self.params.full_state
+            && log.map.format() >= ReadBatch::SINCE
+    }
+
     async fn work_out_with_permit(
         &self,
         user: &User,
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
         let is_handover = self.is_handover();
-        let permit = if is_handover {
-            self.shared.handovers.acquire().await
-        } else {
-            self.shared.catch_ups.acquire().await
+        let is_batched = !is_handover && self.may_read_in_batches();
+        let permits = match (is_handover, is_batched) {
+            (true, _) => &self.shared.handovers,
+            (_, true) => &self.shared.returns,
+            _ => &self.shared.catch_ups,
         };
-        let mut permit = Some(permit.map_err(Error::unavailable)?);
+        let mut permit = Some(permits.acquire().await.map_err(Error::unavailable)?);
         if !is_handover {
             budget::wait_for_turn(budget::Class::Read, WORK).await;
         }
         let is_alone =
             !is_handover && self.shared.catch_ups.available_permits() == CATCH_UPS_AT_ONCE - 1;
-        let for_a_read = if is_alone { 1 } else { PERMITS_FOR_A_READ };
-        let mut working = pin!(CATCHING_UP.scope(for_a_read, self.work_out(user, quiet_upto)));
+        let reading = match is_batched {
+            true => Reading::InBatches,
+            false => Reading::OneByOne(if is_alone { 1 } else { PERMITS_FOR_A_READ }),
+        };
+        let mut working = pin!(CATCHING_UP.scope(reading, self.work_out(user, quiet_upto)));
         let with_permit = poll_fn(|cx| {
             let step = working.as_mut().poll(cx);
             // It waits in that line now. Devices of other rooms must not wait for it there.

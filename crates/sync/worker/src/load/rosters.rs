@@ -57,6 +57,9 @@ pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
     let fetch = |partition| fetch(&shared, &since, partition);
     stream::iter(missing).for_each_concurrent(at_once, fetch).await;
     shared.rosters_fetched.notify_waiters();
+    if shared.directory.read().rosters.missing.is_empty() {
+        shared.rush.note_ready();
+    }
     renew_rosters(shared).await;
 }
 
