@@ -95,7 +95,10 @@ impl Cluster {
             if !has_heir || is_log_away || own.held().is_empty() {
                 return;
             } else if own.owned.is_empty() || began.elapsed() > HAND_OVER_WITHIN {
-                tracing::info!(left = own.owned.len(), "other workers have taken over its shards");
+                tracing::info!(
+                    left = own.owned.len(),
+                    "other sync nodes have taken over its shards"
+                );
                 sleep(FOLLOWED_WITHIN).await;
                 self.handed_over().send_replace(());
                 return self.handed_over().closed().await;

@@ -23,7 +23,7 @@ impl Voucher {
     pub fn require_valid(self, barred: Option<u64>, log: &Frontier) -> Result<()> {
         match barred < Some(self.licence.number()) && log.admits(self.era, self.position) {
             true => Ok(()),
-            false => Err(Error::refused(503, UNLICENSED, "The worker's licence has ended")),
+            false => Err(Error::refused(503, UNLICENSED, "The sync node's licence has ended")),
         }
     }
 
