@@ -43,6 +43,7 @@ impl<B: Backend> Poll<'_, B> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
         let upto = fenced.position;
         user.with_account(upto, |it| self.check_in(it, &fenced, quiet_upto).map(drop)).await??;
+        user.note_arrival(self.is_handover());
         shared.follow_rooms(user);
         // An answer from before the load would leave the device's next poll to the store as well.
         let followed = user.with_rooms(upto, |rooms| rooms.followed_upto).await?;
@@ -61,7 +62,7 @@ impl<B: Backend> Poll<'_, B> {
         }
     }
 
-    fn is_handover(&self) -> bool {
+    pub fn is_handover(&self) -> bool {
         let lately = Position(self.shared.lately.load(Relaxed));
         matches!(&self.token, Ok(Some(token)) if token.position > lately)
     }

@@ -224,7 +224,10 @@ impl<B: Backend> Worker<B> {
                 Some(listener) => listener.user.clone(),
                 None => match self.0.known_user(&access.user) {
                     Some(user) => user,
-                    None => Box::pin(self.0.admit_for_sync(&access.user)).await?,
+                    None => {
+                        let is_handover = self.poll(poller, access, params).is_handover();
+                        Box::pin(self.0.admit_for_sync(&access.user, is_handover)).await?
+                    }
                 },
             };
             let wakes = poller.wakes(&user);

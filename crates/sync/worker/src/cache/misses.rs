@@ -40,14 +40,21 @@ impl Misses {
     }
 }
 
-/// Gives a `T` for each user.
-pub struct Batches<U, T>(mpsc::Sender<Asked<U, T>>);
+/// Gives a `T` for each user. Those who were [handed over](User::is_handed_over) have a queue of their own.
+pub struct Batches<U, T> {
+    urgent: mpsc::Sender<Asked<U, T>>,
+    others: mpsc::Sender<Asked<U, T>>,
+}
 
-pub struct Waiting<U, T>(pub mpsc::Receiver<Asked<U, T>>);
+pub struct Waiting<U, T> {
+    pub urgent: mpsc::Receiver<Asked<U, T>>,
+    pub others: mpsc::Receiver<Asked<U, T>>,
+}
 
 pub struct Asked<U, T> {
     pub user: U,
     pub since: Instant,
+    pub is_urgent: bool,
     pub reply: oneshot::Sender<Result<At<T>>>,
     /// `None` if a request itself asks.
     loading: Option<Weak<User>>,
@@ -67,14 +74,19 @@ pub fn abandoned() -> Error {
 
 impl<U, T> Batches<U, T> {
     pub fn new() -> (Self, Waiting<U, T>) {
-        let (queue, waiting) = mpsc::channel(MOST_WAITING);
-        (Self(queue), Waiting(waiting))
+        let (urgent, first) = mpsc::channel(MOST_WAITING);
+        let (others, later) = mpsc::channel(MOST_WAITING);
+        (Self { urgent, others }, Waiting { urgent: first, others: later })
     }
 
     /// The reply is as of a position that includes every record routed before this call.
     pub async fn ask(&self, user: U, loading: Option<Weak<User>>) -> Result<At<T>> {
         let (reply, replied) = oneshot::channel();
-        self.0.try_send(Asked { user, since: Instant::now(), reply, loading }).map_err(|_| BUSY)?;
+        let is_urgent =
+            loading.as_ref().and_then(Weak::upgrade).is_some_and(|it| it.is_handed_over());
+        let queue = if is_urgent { &self.urgent } else { &self.others };
+        let asked = Asked { user, since: Instant::now(), is_urgent, reply, loading };
+        queue.try_send(asked).map_err(|_| BUSY)?;
         replied.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 }

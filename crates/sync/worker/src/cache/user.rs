@@ -45,6 +45,7 @@ pub struct User {
     /// The number of the last sweep at or after which the user had a request.
     pub last_used: AtomicU64,
     follows_rooms: AtomicBool,
+    is_handed_over: AtomicBool,
     itself: Weak<Self>,
     state: Mutex<State>,
 }
@@ -133,6 +134,7 @@ impl User {
             presence: OnceLock::new(),
             last_used: AtomicU64::new(0),
             follows_rooms: AtomicBool::new(false),
+            is_handed_over: AtomicBool::new(false),
             state: Mutex::default(),
         })
     }
@@ -225,6 +227,16 @@ impl User {
     /// Two holders are no requests: the directory, and one task in the background.
     pub fn is_requested(holders: usize) -> bool {
         holders > 2
+    }
+
+    /// Whether a device has come with a token that another worker had just issued.
+    pub fn is_handed_over(&self) -> bool {
+        self.is_handed_over.load(SeqCst)
+    }
+
+    /// It bears on the loads that are yet to be queued.
+    pub fn note_arrival(&self, is_handover: bool) {
+        self.is_handed_over.fetch_or(is_handover, SeqCst);
     }
 
     pub fn follows_rooms(&self) -> bool {

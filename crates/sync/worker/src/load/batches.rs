@@ -4,12 +4,16 @@
 //! takes long. So a backlog waits here, where nothing times out or is sent twice. A dead partition
 //! holds back only the users who need it, and a user who cannot be read goes behind the others.
 //! Nothing is read for a client that has gone, but one that comes back in time keeps its place.
+//! A user whom another worker has just served is owed promptness, and goes ahead of the backlog.
 
 use std::{sync::Arc, time::Duration};
 
 use halyard_model::{ClusterMap, Error, PartitionId, Result};
 use halyard_protocol::{At, Query, history::MANY_USERS};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Backend,
@@ -41,19 +45,29 @@ impl<U: Clone, T> Waiting<U, T> {
         self.in_batches(partition, read).await;
     }
 
+    async fn next(&mut self) -> Option<Asked<U, T>> {
+        tokio::select! {
+            biased;
+            Some(asked) = self.urgent.recv() => Some(asked),
+            asked = self.others.recv() => asked,
+        }
+    }
+
     async fn in_batches<F: Future<Output = Result<At<Vec<T>>>>>(
         mut self,
         partition: PartitionId,
         read: impl Fn(Vec<U>) -> F,
     ) {
         let mut size = MANY_USERS;
-        while let Some(first) = self.0.recv().await {
+        while let Some(first) = self.next().await {
             let (mut batch, mut most, mut last) = (vec![first], MOST_USERS, None);
             while !batch.is_empty() || last.is_some() {
                 batch = batch.into_iter().filter_map(unless_abandoned).collect();
-                let more =
-                    std::iter::from_fn(|| self.0.try_recv().ok()).filter_map(unless_abandoned);
-                batch.extend(more.take(MOST_USERS.saturating_sub(batch.len())));
+                let ahead = batch.iter().take_while(|it| it.is_urgent).count();
+                let urgent = arrived(&mut self.urgent).take(MOST_USERS.saturating_sub(ahead));
+                batch.splice(ahead..ahead, urgent);
+                let room = MOST_USERS.saturating_sub(batch.len());
+                batch.extend(arrived(&mut self.others).take(room));
                 batch.extend(last.take().and_then(unless_abandoned));
                 if batch.is_empty() {
                     break;
@@ -86,6 +100,10 @@ impl<U: Clone, T> Waiting<U, T> {
             }
         }
     }
+}
+
+fn arrived<U, T>(queue: &mut mpsc::Receiver<Asked<U, T>>) -> impl Iterator<Item = Asked<U, T>> {
+    std::iter::from_fn(|| queue.try_recv().ok()).filter_map(unless_abandoned)
 }
 
 fn unless_abandoned<U, T>(asked: Asked<U, T>) -> Option<Asked<U, T>> {

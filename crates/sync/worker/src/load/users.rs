@@ -32,7 +32,7 @@ impl<B: Backend> Shared<B> {
 
     /// Starts to follow and load the user's account, if they are not here yet.
     pub fn user(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
-        self.known_user(id).map_or_else(|| self.admit(id), Ok)
+        self.known_user(id).map_or_else(|| self.admit(id, false), Ok)
     }
 
     pub fn known_user(&self, id: &UserId) -> Option<Arc<User>> {
@@ -41,15 +41,19 @@ impl<B: Backend> Shared<B> {
     }
 
     /// No sync can be answered without the log and the rosters, which its load would only delay.
-    pub async fn admit_for_sync(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
+    pub async fn admit_for_sync(
+        self: &Arc<Self>,
+        id: &UserId,
+        is_handover: bool,
+    ) -> Result<Arc<User>> {
         if self.backend.is_stalled() || self.backend.is_provisional() {
             self.pass_fence_of_poll(self.published.ticket()).await?;
         }
         self.partitions_of(id).await?;
-        self.admit(id)
+        self.admit(id, is_handover)
     }
 
-    fn admit(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
+    fn admit(self: &Arc<Self>, id: &UserId, is_handover: bool) -> Result<Arc<User>> {
         let mut directory = self.directory.write();
         if let Some(user) = directory.user(id) {
             return Ok(user);
@@ -58,6 +62,7 @@ impl<B: Backend> Shared<B> {
             return Err(BUSY);
         }
         let user = User::new(id.to_owned());
+        user.note_arrival(is_handover);
         user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
         directory.shards.insert(&user);
         drop(directory);

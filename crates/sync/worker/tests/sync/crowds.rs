@@ -158,3 +158,24 @@ async fn messages_wait_for_the_crowd_that_returns_after_a_restart_and_for_no_oth
         assert_eq!(worker.let_devices_return(Duration::ZERO).await, Ok(false));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_another_worker_has_just_answered_is_loaded_ahead_of_the_crowd() {
+    const READ: Duration = Duration::from_millis(400);
+    let world = World::new();
+    let mut clients = members(&world, names().take(1500));
+    let (cold, earlier) = (world.worker(), world.worker());
+    let mut moved = clients.pop().unwrap();
+    world.send("r", [message("u0", "after the start")]);
+    moved.params.filter = Some(r#"{"room":{"rooms":[]}}"#.into());
+    moved.sync(&earlier).await;
+    world.lock().delays_ms = vec![READ.as_millis() as u64; 10_000];
+    let arrives_late = async {
+        sleep(3 * READ).await;
+        timeout(5 * READ, moved.ask(&cold)).await.expect("it waits for a batch or two of each kind")
+    };
+    tokio::select! {
+        _ = join_all(clients.iter().map(|client| client.ask(&cold))) => panic!("the crowd was too quick"),
+        answer = arrives_late => assert!(answer.is_ok()),
+    }
+}
