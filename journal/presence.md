@@ -34,7 +34,7 @@ Only the chosen one was built and timed. The others were judged on paper.
   ticks while the feed is alive, so a paused or cut-off worker sends nobody offline.
 - **Fan-out** is bounded by rooms: only those of up to 300 members carry presence, and 1,000 for a user. A change rides on whatever answer
   comes next, and ends a poll by itself only after 2.5 s. So a device gets at most one answer for presence in that time, however many change.
-- **A token** gains an 18-byte mark while presence is on. A token without one is told everything once. Another worker reads the mark with some
+- **A token** gains a 26-byte mark while presence is on. A token without one is told everything once. Another worker reads the mark with some
   slack, so it may repeat an event and never skips one.
 
 It is off by default, unlike in Synapse. An upgrade should not begin to tell other servers when each person is at their screen. While it is
@@ -92,5 +92,42 @@ run, and 400 workers have been played only in the crate's test.
 
 A small play with the corrected simulator had a debug build, three workers and 400 devices, each account changing every 20 s. With no fault, the
 slowest of 12,222 changes took 3.0 s. With a worker killed and restarted, nobody was shown offline, but p99 was 9.6 s and the slowest 14.1 s. So
-some of the large runs' tail was real. The likely cause is that a device which moves lingers at its old worker for 10 s, where its `online`
-outranks the `unavailable` that it now says elsewhere. That has not been confirmed or mended.
+some of the large runs' tail was real. The next section has the cause.
+
+## A device that moves, and a state that is set elsewhere
+
+A device that moves lingers at its old worker for 10 s. There its `online` outranked the `unavailable` that it now said elsewhere. The same rule,
+that the highest state of all workers wins, overruled a `PUT` at any worker but the holder. Both had one cause: no worker could tell that what it
+remembered of a device was older than what another had heard.
+
+| Option | Why not |
+|---|---|
+| Linger for 1 s | A client that pauses between polls would flicker, and the `PUT` would still lose to a parked poll |
+| The later claim wins, whatever its state | A phone in a pocket would make its owner idle while she types on her laptop |
+| A claim names one device | Two devices that move together then take two rounds, and show `online` again in between |
+| **A claim names the words on which it rests, and the last `PUT`** | |
+
+A *word* is a session and the time at which it last named its state. A worker takes over any later word of one of its devices, and takes a user
+from the holder once it has something later than each word of the claim. A claim is written again when its set of sessions changes, and not when a
+device repeats itself, so polls cause no more gossip than before.
+
+400 devices on three workers, each account changing every 20 s, with a worker killed and restarted twice in 70 s. One run each, on a busy machine:
+
+| A change is shown, in s | p50 | p90 | p99 | Slowest | Changes |
+|---|---|---|---|---|---|
+| Before, a release build | 1.5 | 2.9 | 12.6 | 14.7 | 16,075 |
+| After, a debug build | 1.3 | 2.7 | 2.9 | 4.4 | 16,780 |
+
+## Whom a device no longer sees
+
+Those who stayed in a room were told that its leaver was offline, but the leaver was told nothing. And that notice was kept for ten minutes, only at
+workers with a viewer in the room, so a device that was away or changed workers missed it too.
+
+- **For those who stay,** an entry now lists the rooms that its user has left in the last week, 1,000 at most. So every worker knows of them, also
+  one that has only copied the table. A room keeps its last 600 leavers.
+- **For the leaver,** the first idea was to call everyone offline whom the table has in that room. But the table does not know when they joined, so
+  a repeated old token would have listed the room's later members. Each name is now checked against the room's state at the leave, in one read
+  beside the poll. The mark says how far the device has been told of its leaves, so it may move or pause meanwhile. That took it from 18 bytes to 26.
+
+What is left: a former member can learn that somebody whom they knew in the room has an entry in the table. And if the room has been purged before
+the read, they are told nothing.

@@ -62,7 +62,7 @@ proptest! {
     #![proptest_config(ProptestConfig { failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
-    fn a_sync_token_reads_back_and_no_other_text_does(fields: [u64; 3], hint: Option<u32>, mark: Option<[u8; 18]>, edits in edits()) {
+    fn a_sync_token_reads_back_and_no_other_text_does(fields: [u64; 3], hint: Option<u32>, mark: Option<[u8; 26]>, edits in edits()) {
         let tokens = Tokens::new(&[1; 32]);
         let [era, position, to_device] = fields;
         let device = DeviceTag::of(user_id!("@ann:here"), "PHONE".into());

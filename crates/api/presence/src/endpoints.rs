@@ -93,6 +93,6 @@ impl Keeper {
         };
         timeout(READY_WITHIN, ready)
             .await
-            .map_err(|_| Error::unavailable("this worker has yet to learn who is online"))
+            .map_err(|_| Error::unavailable("this sync node has yet to learn who is online"))
     }
 }

@@ -6,10 +6,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use halyard_cluster::Update;
-use halyard_model::{CommitRecord, Record};
-use halyard_presence::{Circle, Local, Received, TICK};
-use halyard_protocol::history::ReadPresent;
-use ruma::UserId;
+use halyard_model::{CommitRecord, Error, Record, StateKey};
+use halyard_presence::{Circle, Leave, Local, Received, TICK};
+use halyard_protocol::history::{ReadPresent, ReadState};
+use ruma::{OwnedUserId, UserId};
 use rustc_hash::FxHashSet;
 use tokio::{
     sync::{Mutex, mpsc},
@@ -37,6 +37,7 @@ impl Keeper {
             self.follow_log(),
             self.sweep(),
             self.take_received(),
+            self.check_leaves(),
             self.square()
         );
     }
@@ -128,6 +129,43 @@ impl Keeper {
             join_all(reads).await;
             sleep(pause).await;
         }
+    }
+
+    async fn check_leaves(&self) {
+        loop {
+            let waiting = std::iter::from_fn(|| self.presence.next_to_check());
+            let reads =
+                Vec::from_iter(waiting.take(READS_AT_ONCE).map(|(local, leave)| async move {
+                    self.presence.note_checked(&local, &leave, self.known_at(&leave).await);
+                    self.ctx.worker.wake_for_presence(&[local]);
+                }));
+            let pause = if reads.is_empty() { TICK } else { REST };
+            join_all(reads).await;
+            sleep(pause).await;
+        }
+    }
+
+    async fn known_at(
+        &self,
+        Leave { room, position, users, .. }: &Leave,
+    ) -> Option<Vec<OwnedUserId>> {
+        let log = Some(self.ctx.feed.current()).filter(|log| log.position >= *position)?;
+        let query = ReadState {
+            room: room.clone(),
+            at: *position,
+            non_members: false,
+            members: false,
+            keys: users.iter().map(StateKey::member).collect(),
+            deleted: true,
+        };
+        let state = match timeout(READ_PATIENCE, self.ctx.cluster.read(&log, query)).await.ok()? {
+            // The room has been purged.
+            Err(Error::Refused { .. }) => return Some(Vec::new()),
+            read => read.ok()?,
+        };
+        let present = state.events.iter().filter_map(|event| event.state_key.as_deref());
+        let known = present.chain(state.deleted.iter().map(|(key, _)| key.key.as_str()));
+        Some(known.filter_map(|user| user.try_into().ok()).collect())
     }
 
     async fn square(&self) {

@@ -38,7 +38,7 @@ pub struct SyncToken {
 }
 
 /// Its length is one that typing never has, even together with that.
-pub type PresenceMark = [u8; 18];
+pub type PresenceMark = [u8; 26];
 
 impl SyncToken {
     /// Stands for a token of the Synapse that had our name. No log has had its era, so it gets a reset.

@@ -1,13 +1,13 @@
 //! What workers tell each other of one user.
 
-use std::{str::FromStr, sync::Arc};
+use std::{cmp::Reverse, str::FromStr, sync::Arc};
 
 use halyard_model::{Error, Hint};
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::clock::Micros;
+use crate::{clock::Micros, table::OFFLINE_KEPT};
 
 pub const MOST_MESSAGE_BYTES: usize = 1024;
 
@@ -154,11 +154,45 @@ impl Hold {
     }
 }
 
+/// When a device last named its state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    #[serde(with = "as_bytes")]
+    pub session: u64,
+    pub at: Micros,
+}
+
+impl Word {
+    /// Stands for the session of whoever has set the state by hand.
+    pub const BY_HAND: u64 = 0;
+
+    /// At whichever workers the two were said.
+    pub fn replaces(self, other: Self) -> bool {
+        self.at > other.at && [self.session, Self::BY_HAND].contains(&other.session)
+    }
+}
+
+/// Why a local user is in their state. With it, a worker can tell whether it knows of something later.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grounds {
+    /// Of the holder's devices that are in that state, by session.
+    pub words: Arc<[Word]>,
+    /// When the state was last set by hand, and to what. That overrules all earlier words.
+    pub by_hand: Option<(Micros, State)>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
     pub version: Version,
     pub status: Status,
     pub hold: Hold,
+    pub grounds: Grounds,
+}
+
+impl Claim {
+    pub(crate) fn of_remote(version: Version, status: Status) -> Self {
+        Self { version, status, ..Self::default() }
+    }
 }
 
 /// Those whose members see the user, in order. They have a version of their own, so they travel only when they change.
@@ -166,6 +200,27 @@ pub struct Claim {
 pub struct Rooms {
     pub version: Version,
     pub keys: Box<[RoomKey]>,
+    /// Those that have lately ceased to be among them, in order, each with when.
+    pub left: Box<[(RoomKey, Micros)]>,
+}
+
+impl Rooms {
+    /// Of a user in more, the smallest count.
+    pub const MOST: usize = 1000;
+
+    pub(crate) fn then(&self, version: Version, keys: Box<[RoomKey]>) -> Self {
+        let earlier = self.left.iter().copied().filter(|(_, at)| at + OFFLINE_KEPT > version.0);
+        let all = self.keys.iter().map(|key| (*key, version.0)).chain(earlier);
+        let mut left = Vec::from_iter(all.filter(|(key, _)| keys.binary_search(key).is_err()));
+        left.sort_unstable_by_key(|(_, at)| Reverse(*at));
+        left.truncate(Self::MOST);
+        left.sort_unstable();
+        Self { version, keys, left: left.into() }
+    }
+
+    pub(crate) fn count(&self) -> usize {
+        self.keys.len() + self.left.len()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -184,9 +239,11 @@ impl Change {
 
     /// Roughly what it takes in a message.
     pub fn bytes(&self) -> usize {
-        let rooms = self.rooms.as_ref().map_or(0, |rooms| size_of_val(&*rooms.keys));
+        let rooms = self.rooms.as_ref();
+        let rooms = rooms.map_or(0, |it| size_of_val(&*it.keys) + size_of_val(&*it.left));
         64 + self.user.as_str().len()
             + rooms
+            + size_of_val(&*self.claim.grounds.words)
             + self.claim.status.message.as_deref().map_or(0, str::len)
     }
 }

@@ -3,6 +3,9 @@
 //! A user goes offline in two steps. Their holder first leaves them *vacant*, which nobody is shown, and any
 //! worker that has a device of theirs then takes them. If a holder dies, the owner of the user's shard takes the
 //! first step for it. So devices that move to another worker send nobody offline.
+//!
+//! A worker remembers a device for a while after it has moved. So a claim names the words on which it rests, and of
+//! two words of one device the later counts, wherever they were said.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -14,7 +17,7 @@ use serde_json::Value;
 use crate::{
     Local, MOST_MEMBERS, Presence, State, Status, TICK, Ticks,
     clock::{Micros, SECOND},
-    entry::{Change, Claim, Hold, RoomKey, Rooms, Version, WorkerId},
+    entry::{Change, Claim, Grounds, Hold, RoomKey, Rooms, Version, WorkerId},
     local::{DEVICE_LINGERS, Inner},
     table::{Entry, Table},
     ticks,
@@ -25,8 +28,6 @@ const VACANCY: Ticks = ticks(20);
 const SWEEP: Ticks = ticks(2);
 /// Other servers take a user for offline after half an hour without a word.
 const TOLD_AGAIN_AFTER: Micros = 20 * 60 * SECOND;
-/// Of a user in more, the smallest count.
-const MOST_ROOMS: usize = 1000;
 
 /// What the cluster's map says.
 #[derive(Default)]
@@ -54,10 +55,10 @@ impl Circle {
     /// Those that carry presence.
     pub fn small_rooms(&self) -> Vec<&OwnedRoomId> {
         let mut small = Vec::from_iter(self.rooms.iter().filter(|it| it.1 <= MOST_MEMBERS));
-        if small.len() > MOST_ROOMS {
+        if small.len() > Rooms::MOST {
             small.sort_unstable_by_key(|(room, members)| (*members, room));
         }
-        small.into_iter().take(MOST_ROOMS).map(|(room, _)| room).collect()
+        small.into_iter().take(Rooms::MOST).map(|(room, _)| room).collect()
     }
 }
 
@@ -73,7 +74,8 @@ struct Sight {
     own: WorkerId,
     /// What its devices say, if it has any.
     devices: Option<State>,
-    insists: bool,
+    /// All that the holder goes by has been replaced.
+    is_outdated: bool,
     state: State,
     hold: Hold,
     is_holder_live: bool,
@@ -86,7 +88,11 @@ fn decide(sight: Sight) -> (State, Hold) {
     let Sight { own, state, hold, .. } = sight;
     let is_held_elsewhere = matches!(hold, Hold::By(other) if other != own) && sight.is_holder_live;
     match sight.devices {
-        Some(ours) if is_held_elsewhere && ours <= state && !sight.insists => (state, hold),
+        Some(ours)
+            if is_held_elsewhere && (ours == state || ours < state && !sight.is_outdated) =>
+        {
+            (state, hold)
+        }
         Some(State::Offline) => (State::Offline, Hold::None),
         Some(ours) => (ours, Hold::By(own)),
         None if state == State::Offline => (state, hold),
@@ -140,37 +146,48 @@ impl Presence {
         inner: &mut Inner,
         claim: &Claim,
         workers: &Workers,
-    ) -> (State, Hold) {
-        let (own, now, Claim { hold, status, .. }) = (self.worker, self.ticks(), claim);
+    ) -> (State, Hold, Grounds) {
+        let (own, now, Claim { hold, status, grounds, .. }) = (self.worker, self.ticks(), claim);
         if local.user.server_name() != self.server_name {
-            return (status.state, *hold);
+            return (status.state, *hold, grounds.clone());
         }
         inner.vacant_since =
             (*hold == Hold::Vacant(own)).then(|| inner.vacant_since.unwrap_or(now));
-        decide(Sight {
+        inner.follow(claim);
+        let next = decide(Sight {
             own,
             devices: inner.review_devices(now),
-            insists: inner.insists,
+            is_outdated: inner.outdates(claim),
             state: status.state,
             hold: *hold,
             is_holder_live: hold.worker().is_some_and(|it| workers.live.contains(&it)),
             owns_shard: workers.shards.contains(Hint::of(local.user.as_str()).shard()),
             has_vacancy_ended: inner.vacant_since.is_some_and(|since| now - since >= VACANCY),
-        })
+        });
+        // A device that only repeats itself causes no change.
+        let (ours, is_same) = (inner.words_for(next.0), next == (status.state, *hold));
+        let are_listed =
+            ours.iter().map(|it| it.session).eq(grounds.words.iter().map(|it| it.session));
+        let words = match next.1 {
+            Hold::None => Arc::default(),
+            Hold::By(holder) if holder == own && !(is_same && are_listed) => ours[..].into(),
+            _ => grounds.words.clone(),
+        };
+        (next.0, next.1, Grounds { words, by_hand: inner.by_hand })
     }
 
     /// Does what nobody is shown. Returns whether more is to be done.
     fn settle_alone(&self, local: &Arc<Local>, inner: &mut Inner, workers: &Workers) -> bool {
         let claim = self.claim_of(&local.user);
-        let (state, hold) = self.wanted(local, inner, &claim, workers);
+        let (state, hold, grounds) = self.wanted(local, inner, &claim, workers);
         self.stop_viewing_if_idle(local, inner);
         if state != claim.status.state || inner.reviews > 0 {
             return true;
         }
-        if hold != claim.hold {
+        if (hold, &grounds) != (claim.hold, &claim.grounds) {
             // The last holder may have missed a change of the user's rooms.
             inner.reviews = u8::from(hold.worker() != claim.hold.worker());
-            self.write(&local.user, claim.status, hold, None);
+            self.write(&local.user, claim.status, hold, grounds, None);
         }
         let is_holder = hold.worker() == Some(self.worker) && inner.is_federated;
         is_holder && inner.told_in.is_some_and(|period| period != self.period_of(&local.user))
@@ -204,7 +221,7 @@ impl Presence {
         {
             return None;
         }
-        let (state, hold) = self.wanted(local, inner, &claim, workers);
+        let (state, hold, grounds) = self.wanted(local, inner, &claim, workers);
         let mut status = Status { state, ..claim.status.clone() };
         if let Some(circle) = circle.filter(|_| is_ours) {
             status.message = Status::message(circle.message.as_deref());
@@ -220,9 +237,8 @@ impl Presence {
             inner.told = Box::default();
         }
         let is_told = is_shown || hold.worker() == Some(self.worker) && inner.told_in.is_some();
-        (inner.insists, inner.reviews, inner.told_in) =
-            (false, inner.reviews.saturating_sub(1), Some(period));
-        self.write(&local.user, status, hold, keys);
+        (inner.reviews, inner.told_in) = (inner.reviews.saturating_sub(1), Some(period));
+        self.write(&local.user, status, hold, grounds, keys);
         (is_told && !rooms.is_empty()).then(|| Announcement { local: local.clone(), rooms })
     }
 
@@ -235,7 +251,14 @@ impl Presence {
     }
 
     /// Does nothing if the table says so already.
-    fn write(&self, user: &UserId, status: Status, hold: Hold, keys: Option<Box<[RoomKey]>>) {
+    fn write(
+        &self,
+        user: &UserId,
+        status: Status,
+        hold: Hold,
+        grounds: Grounds,
+        keys: Option<Box<[RoomKey]>>,
+    ) {
         self.change(|table| {
             let (known, nothing) = (table.get(user), Claim::default());
             let mut claim = known.map_or(&nothing, |entry| &entry.claim).clone();
@@ -244,12 +267,15 @@ impl Presence {
             // Some workers may have forgotten a user who was offline.
             let returns = claim.status.state == State::Offline && status.state > State::Offline;
             let keys = keys.filter(|keys| returns || known.is_none_or(|it| it.rooms.keys != *keys));
-            let is_new = (&status, hold) != (&claim.status, claim.hold);
+            let is_new = (&status, hold, &grounds) != (&claim.status, claim.hold, &claim.grounds);
             if is_new {
-                claim = Claim { version, status, hold };
+                claim = Claim { version, status, hold, grounds };
             }
             if is_new || keys.is_some() && known.is_some() {
-                self.merge_own(table, user, claim, keys.map(|keys| Rooms { version, keys }));
+                let none = Rooms::default();
+                let rooms =
+                    keys.map(|keys| known.map_or(&none, |it| &it.rooms).then(version, keys));
+                self.merge_own(table, user, claim, rooms);
             }
         });
     }

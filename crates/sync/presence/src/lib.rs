@@ -9,6 +9,7 @@
 //! | `remote` | The same for what other servers say |
 //! | `tree`, `gossip` | Carry the changes to all workers. Of two changes of one user, the later wins everywhere |
 //! | `viewing` | What a device is told, and when that alone ends its poll |
+//! | `leaving` | What it is told once its user has left a room |
 //!
 //! An entry lists its user's small rooms, and only their members are told of it. That keeps it private, and
 //! bounds how many are told.
@@ -19,6 +20,7 @@ mod clock;
 mod entry;
 mod gossip;
 mod holding;
+mod leaving;
 mod local;
 mod remote;
 mod table;
@@ -28,6 +30,7 @@ mod tree;
 mod viewing;
 
 use std::{
+    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -50,6 +53,7 @@ pub use crate::{
     entry::{MOST_MESSAGE_BYTES, State, Status},
     gossip::{Ask, Edge, Progress, Reply},
     holding::{Announcement, Circle, Workers},
+    leaving::Leave,
     local::{Local, Stay},
     remote::Received,
     tree::parents,
@@ -90,6 +94,8 @@ pub struct Presence {
     stirred: Mutex<Vec<Arc<Local>>>,
     /// See [`Self::next_to_square`].
     unsquared: Mutex<Vec<Arc<Local>>>,
+    /// See [`Self::next_to_check`].
+    unchecked: Mutex<VecDeque<Arc<Local>>>,
     inbox: Mutex<Inbox>,
 }
 
@@ -110,6 +116,7 @@ impl Presence {
             locals: Mutex::default(),
             stirred: Mutex::default(),
             unsquared: Mutex::default(),
+            unchecked: Mutex::default(),
             inbox: Mutex::default(),
         })
     }

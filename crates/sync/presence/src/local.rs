@@ -7,12 +7,18 @@ use parking_lot::Mutex;
 use ruma::{OwnedUserId, UserId};
 use smallvec::SmallVec;
 
-use crate::{Presence, State, Ticks, clock::Micros, ticks, viewing::View};
+use crate::{
+    Presence, State, Ticks,
+    clock::Micros,
+    entry::{Claim, Word},
+    ticks,
+    viewing::View,
+};
 
 /// A device counts for this long after its last poll, which covers the pause before its next.
 pub const DEVICE_LINGERS: Ticks = ticks(10);
-/// Stands for whoever has set the state by hand.
-const BY_HAND: u64 = 0;
+/// In one claim. Further ones take their places once those have been replaced.
+const MOST_WORDS: usize = 8;
 
 pub struct Local {
     pub user: OwnedUserId,
@@ -26,8 +32,8 @@ pub struct Inner {
     pub devices: SmallVec<[Device; 1]>,
     /// What the devices said together at the last change.
     pub state: Option<State>,
-    /// That was set by hand, and so counts even while another worker holds the user.
-    pub insists: bool,
+    /// The latest that this worker knows of. See [`crate::entry::Grounds::by_hand`].
+    pub by_hand: Option<(Micros, State)>,
     /// How many more times the user's rooms and message are to be read. A later time mends what a race has spoilt.
     pub reviews: u8,
     /// The user is with the caller of [`Presence::tick`].
@@ -44,7 +50,7 @@ pub struct Inner {
 }
 
 pub struct Device {
-    session: u64,
+    word: Word,
     /// What it last said, and when that last held.
     said: Option<(State, Ticks)>,
     /// How many of its polls are parked, and say so.
@@ -57,12 +63,50 @@ pub struct Device {
 
 impl Inner {
     pub fn device(&mut self, session: u64) -> &mut Device {
-        let known = self.devices.iter().position(|it| it.session == session);
+        let known = self.devices.iter().position(|it| it.word.session == session);
         let place = known.unwrap_or_else(|| {
-            self.devices.push(Device { session, said: None, parked: 0, viewed: None, due: 0 });
+            let word = Word { session, at: 0 };
+            self.devices.push(Device { word, said: None, parked: 0, viewed: None, due: 0 });
             self.devices.len() - 1
         });
         &mut self.devices[place]
+    }
+
+    /// Takes over what has been said at other workers since our devices spoke.
+    pub fn follow(&mut self, Claim { status, grounds, .. }: &Claim) {
+        self.by_hand = self.by_hand.max(grounds.by_hand);
+        for Device { word, said, .. } in &mut self.devices {
+            let Some((state, _)) = said else { continue };
+            match grounds.words.iter().find(|later| later.replaces(*word)) {
+                Some(later) if later.session == word.session => {
+                    (*state, *word) = (status.state, *later);
+                }
+                Some(_) => *said = None,
+                None => {}
+            }
+            if let Some(((_, set), (state, _))) =
+                self.by_hand.filter(|(at, _)| *at > word.at).zip(said.as_mut())
+            {
+                *state = set;
+            }
+        }
+    }
+
+    /// Whether this worker knows of something later than each of the words on which a claim rests.
+    pub fn outdates(&self, Claim { status, grounds, .. }: &Claim) -> bool {
+        let ours = || self.devices.iter().filter(|it| it.said.is_some());
+        grounds.words.iter().all(|theirs| {
+            self.by_hand.is_some_and(|(at, set)| at > theirs.at && set < status.state)
+                || ours().any(|it| it.word.replaces(*theirs))
+        })
+    }
+
+    pub fn words_for(&self, state: State) -> SmallVec<[Word; 2]> {
+        let devices = self.devices.iter().filter(|it| it.said.is_some_and(|it| it.0 == state));
+        let mut words = SmallVec::from_iter(devices.map(|it| it.word));
+        words.sort_unstable_by_key(|it: &Word| it.session);
+        words.truncate(MOST_WORDS);
+        words
     }
 
     /// Forgets what no longer counts, and returns the state of those that are left.
@@ -121,9 +165,9 @@ impl Presence {
     fn note(&self, local: &Arc<Local>, session: u64, state: State, parks: u32) {
         let (mut inner, now) = (local.inner.lock(), self.ticks());
         let device = inner.device(session);
-        device.parked += parks;
+        (device.parked, device.word.at) = (device.parked + parks, self.clock.now());
         if device.said.replace((state, now)).is_none_or(|(said, _)| said != state) {
-            inner.devices.retain(|it| it.session != BY_HAND);
+            inner.devices.retain(|it| it.word.session != Word::BY_HAND);
             self.stirred.lock().push(local.clone());
         }
     }
@@ -132,8 +176,9 @@ impl Presence {
     pub fn set_by_hand(&self, local: &Arc<Local>, state: State) {
         let (mut inner, now) = (local.inner.lock(), self.ticks());
         inner.devices.iter_mut().flat_map(|it| &mut it.said).for_each(|(said, _)| *said = state);
-        inner.device(BY_HAND).said = Some((state, now));
-        (inner.insists, inner.reviews) = (true, 3);
+        let (at, device) = (self.clock.now(), inner.device(Word::BY_HAND));
+        (device.said, device.word.at) = (Some((state, now)), at);
+        (inner.by_hand, inner.reviews) = (Some((at, state)), 3);
         self.stirred.lock().push(local.clone());
     }
 }

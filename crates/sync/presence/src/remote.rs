@@ -46,7 +46,7 @@ impl Presence {
         let now = self.clock.now();
         let active_at = active_ago_ms.and_then(|ago| now.checked_sub(ago.checked_mul(1000)?));
         let status = Status { state, message: Status::message(message), active_at };
-        let claim = Claim { version: Version(now, self.process), status, hold: Hold::None };
+        let claim = Claim::of_remote(Version(now, self.process), status);
         let is_repeat = self.table.read().get(&user).is_some_and(|known| {
             known.claim.status.looks_like(&claim.status)
                 && known.rooms.version.0 + ROOMS_TRUSTED_FOR > now
@@ -83,8 +83,10 @@ impl Presence {
     pub fn take_received(&self, Received { user, claim }: Received, circle: &Circle) {
         let keys = self.keys_of(&user, &circle.small_rooms());
         self.change(|table| {
-            if table.get(&user).is_some() || !(circle.rooms.is_empty() || table.is_crowded()) {
-                let rooms = Rooms { version: Version(table.stamp, self.process), keys };
+            let known = table.get(&user).map(|entry| &entry.rooms);
+            if known.is_some() || !(circle.rooms.is_empty() || table.is_crowded()) {
+                let version = Version(table.stamp, self.process);
+                let rooms = known.unwrap_or(&Rooms::default()).then(version, keys);
                 self.merge_own(table, &user, claim, Some(rooms));
             }
         });
@@ -103,7 +105,7 @@ impl Presence {
             return;
         };
         let status = Status { state: State::Offline, ..known.claim.status.clone() };
-        let claim = Claim { version: Version(table.stamp, self.process), status, hold: Hold::None };
+        let claim = Claim::of_remote(Version(table.stamp, self.process), status);
         self.merge_own(table, user, claim, None);
     }
 }

@@ -24,9 +24,11 @@ use crate::{
 /// A place in a room takes about 25 bytes, and a user as much as eight. So this is about 600 MB.
 const MOST_WEIGHT: usize = 24_000_000;
 const USER_WEIGHT: usize = 8;
-const OFFLINE_KEPT: Micros = 7 * 24 * 3600 * SECOND;
+pub const OFFLINE_KEPT: Micros = 7 * 24 * 3600 * SECOND;
 const OFFLINE_KEPT_IF_CROWDED: Micros = 3600 * SECOND;
 const PARTINGS_KEPT: Micros = 600 * SECOND;
+/// Of one room, and so also of its leavers.
+const MOST_PARTINGS: usize = 2 * MOST_MEMBERS as usize;
 /// One page is merged under one lock, which devices' answers wait for.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -74,7 +76,7 @@ impl Entry {
 
     fn weight(&self) -> usize {
         let message = self.claim.status.message.as_deref().map_or(0, str::len);
-        USER_WEIGHT + self.rooms.keys.len() + message / 25
+        USER_WEIGHT + self.rooms.count() + message / 25
     }
 }
 
@@ -82,7 +84,7 @@ impl Entry {
 #[derive(Default)]
 pub struct Watched {
     viewers: SmallVec<[Weak<Local>; 1]>,
-    /// Users whom the room no longer shows, and whom its devices must not go on taking for online.
+    /// Members whom the table lacks, and whom its devices must not go on taking for online.
     pub partings: Vec<(OwnedUserId, Micros)>,
 }
 
@@ -107,6 +109,8 @@ pub struct Table {
     by_hint: FxHashMap<Hint, SmallVec<[Place; 2]>>,
     by_stamp: BTreeMap<Micros, Place>,
     members: FxHashMap<RoomKey, SmallVec<[Place; 4]>>,
+    /// Those whom a room no longer shows, each with the stamp since which. The latest to come are last.
+    leavers: FxHashMap<RoomKey, Vec<(Place, Micros)>>,
     pub watched: FxHashMap<RoomKey, Watched>,
     /// When each room last got a parting for every member whom the table lacks.
     pub squared: FxHashMap<RoomKey, Micros>,
@@ -168,11 +172,22 @@ impl Table {
             .map(|(stamp, place)| (stamp, self.at(place)))
     }
 
+    /// The same for those whom it has ceased to show.
+    pub fn left_after(
+        &self,
+        room: RoomKey,
+        after: Micros,
+    ) -> impl Iterator<Item = (Micros, &Entry)> {
+        let leavers = self.leavers.get(&room).into_iter().flatten();
+        leavers.filter(move |it| it.1 > after).map(|(place, stamp)| (*stamp, self.at(*place)))
+    }
+
     /// A stamp after which nothing in the room has changed.
     pub fn newest_in(&self, room: RoomKey) -> Micros {
         let members = self.members.get(&room).into_iter().flatten();
         let partings = self.watched.get(&room).into_iter().flat_map(|it| &it.partings);
         let stamps = members.map(|place| self.shown_at[*place as usize]);
+        let stamps = stamps.chain(self.left_after(room, 0).map(|(stamp, _)| stamp));
         stamps.chain(partings.map(|(_, stamp)| *stamp)).max().unwrap_or(0)
     }
 
@@ -234,14 +249,14 @@ impl Table {
         }
         let former = rooms.map(|rooms| {
             entry.rooms_came = came;
-            std::mem::replace(&mut entry.rooms, rooms).keys
+            std::mem::replace(&mut entry.rooms, rooms)
         });
         self.by_stamp.insert(entry.stamp(), place);
         self.weight = self.weight + entry.weight() - weighed;
         self.present += usize::from(entry.claim.status.state > State::Offline);
         self.present -= usize::from(was_present);
         if let Some(former) = former {
-            is_shown |= self.move_rooms(place, &former, was_present.then_some(came.stamp));
+            is_shown |= self.move_rooms(place, &former, came.stamp);
         }
         if is_shown {
             self.shown_at[place as usize] = came.stamp;
@@ -268,19 +283,25 @@ impl Table {
         Some(place)
     }
 
-    /// Returns whether the user is new to any. Those that they have left get a parting with this stamp, if there is one.
-    fn move_rooms(&mut self, place: Place, former: &[RoomKey], parting: Option<Micros>) -> bool {
-        let lacking = |keys: &[RoomKey], other: &[RoomKey]| {
-            Vec::from_iter(keys.iter().copied().filter(|key| other.binary_search(key).is_err()))
-        };
-        let now = &self.at(place).rooms.keys;
-        let (entered, left) = (lacking(now, former), lacking(former, now));
+    /// Returns whether the user is new to any.
+    fn move_rooms(&mut self, place: Place, former: &Rooms, stamp: Micros) -> bool {
+        /// What only the first has, and what only the second.
+        fn differences<T: Copy + Ord>(first: &[T], second: &[T]) -> [Vec<T>; 2] {
+            [(first, second), (second, first)].map(|(own, other)| {
+                own.iter().copied().filter(|it| other.binary_search(it).is_err()).collect()
+            })
+        }
+        let now = &self.at(place).rooms;
+        let [entered, gone] = differences(&now.keys, &former.keys);
+        let [left, forgotten] = differences(&now.left, &former.left);
         entered.iter().for_each(|room| self.members.entry(*room).or_default().push(place));
-        for room in left {
-            self.unseat(room, place);
-            if let Some(stamp) = parting.filter(|_| self.watched.contains_key(&room)) {
-                self.part(room, self.at(place).user.clone(), stamp);
-            }
+        gone.into_iter().for_each(|room| self.unseat(room, place));
+        forgotten.into_iter().for_each(|(room, _)| self.forget_leaver(room, place));
+        for (room, _) in left {
+            let leavers = self.leavers.entry(room).or_default();
+            leavers.drain(..leavers.len().saturating_sub(MOST_PARTINGS));
+            leavers.push((place, stamp));
+            self.tell_viewers(room, stamp);
         }
         !entered.is_empty()
     }
@@ -294,10 +315,19 @@ impl Table {
         }
     }
 
+    fn forget_leaver(&mut self, room: RoomKey, place: Place) {
+        if let hash_map::Entry::Occupied(mut leavers) = self.leavers.entry(room) {
+            leavers.get_mut().retain(|(leaver, _)| *leaver != place);
+            if leavers.get().is_empty() {
+                leavers.remove();
+            }
+        }
+    }
+
     pub fn part(&mut self, room: RoomKey, user: OwnedUserId, stamp: Micros) {
         let Some(Watched { partings, .. }) = self.watched.get_mut(&room) else { return };
         partings.retain(|(known, _)| *known != user);
-        partings.drain(..partings.len().saturating_sub(2 * MOST_MEMBERS as usize));
+        partings.drain(..partings.len().saturating_sub(MOST_PARTINGS));
         partings.push((user, stamp));
         self.tell_viewers(room, stamp);
     }
@@ -342,6 +372,7 @@ impl Table {
         };
         let entry = self.entries[place as usize].take().expect("it has just been found");
         entry.rooms.keys.iter().for_each(|room| self.unseat(*room, place));
+        entry.rooms.left.iter().for_each(|(room, _)| self.forget_leaver(*room, place));
         self.by_stamp.remove(&entry.stamp());
         if let hash_map::Entry::Occupied(mut alike) = self.by_hint.entry(hint) {
             alike.get_mut().retain(|known| *known != place);

@@ -52,6 +52,8 @@ struct World {
     nodes: Vec<Node>,
     /// Each member, with the position of their join.
     rooms: BTreeMap<OwnedRoomId, BTreeMap<usize, Position>>,
+    /// By user and room, when they last left it, and everybody who had been in it by then.
+    ends: BTreeMap<(usize, OwnedRoomId), (Position, BTreeSet<usize>)>,
     position: Position,
     devices: Vec<Device>,
     bytes: usize,
@@ -59,18 +61,24 @@ struct World {
 
 impl World {
     fn new(workers: usize) -> Self {
-        let (rooms, devices) = Default::default();
+        let (rooms, ends, devices) = Default::default();
         let nodes = (0..workers).map(Node::start).collect();
-        Self { nodes, rooms, position: Position(1), devices, bytes: 0 }
+        Self { nodes, rooms, ends, position: Position(1), devices, bytes: 0 }
     }
 
     fn set_members(&mut self, room: &str, members: impl IntoIterator<Item = usize>) {
         self.position.0 += 1;
-        let known = self.rooms.entry(format!("!{room}:here").try_into().unwrap()).or_default();
+        let room = OwnedRoomId::try_from(format!("!{room}:here")).unwrap();
+        let known = self.rooms.entry(room.clone()).or_default();
         let joined = |nth| (nth, known.get(&nth).copied().unwrap_or(self.position));
         let members = BTreeMap::from_iter(members.into_iter().map(joined));
         let former = std::mem::replace(known, members.clone());
         let all = former.keys().chain(members.keys());
+        let leavers = self.ends.keys().filter(|it| it.1 == room).map(|it| it.0);
+        let ever = BTreeSet::from_iter(all.clone().copied().chain(leavers));
+        for nth in former.keys().filter(|nth| !members.contains_key(nth)) {
+            self.ends.insert((*nth, room.clone()), (self.position, ever.clone()));
+        }
         let moved = all.filter(|nth| former.get(nth) != members.get(nth));
         let moved = moved.map(|nth| halyard_model::Hint::of(user(*nth).as_str())).collect();
         for nth in 0..self.nodes.len() {
@@ -150,6 +158,13 @@ impl World {
             next = presence.sweep(from, &workers);
         }
         presence.take_due();
+        while let Some((local, leave)) = presence.next_to_check() {
+            let own =
+                self.ends.iter().find(|it| user(it.0.0) == local.user && it.0.1 == leave.room);
+            let known = own.unwrap().1.1.iter().copied().map(user);
+            let known = known.filter(|it| leave.users.contains(it)).collect();
+            presence.note_checked(&local, &leave, Some(known));
+        }
         while let Some(local) = presence.next_to_square() {
             for room in self.circle(&local.user).small_rooms() {
                 if presence.needs_squaring(room) {
@@ -169,8 +184,10 @@ impl World {
         let viewer = Viewer { local, session, mark: device.mark.as_ref(), since: device.since };
         let rooms =
             || self.rooms.iter().filter_map(|(id, all)| Some((&**id, *all.get(&device.user)?)));
-        let has_joined = rooms().any(|(_, joined)| joined > device.since);
-        if presence.look(viewer, (0, self.position), rooms) || has_joined {
+        let own = || self.ends.iter().filter(|it| it.0.0 == device.user);
+        let ends = || own().map(|((_, room), (position, _))| (&**room, *position));
+        let has_moved = rooms().chain(ends()).any(|(_, position)| position > device.since);
+        if presence.look(viewer, (0, self.position), rooms, ends) || has_moved {
             let Told { mark, events } = presence.tell(viewer, usize::MAX, |_| true);
             let events: Vec<Value> =
                 serde_json::from_slice(&[b"[", &events[..], b"]"].concat()).unwrap();
@@ -291,13 +308,92 @@ async fn presence_follows_who_shares_a_small_room() {
     world.play(5).await;
     assert_eq!(
         [world.seen(bob, 0), world.seen(ann, 1), world.seen(cara, 1)],
-        ["online", "offline", "unknown"]
+        ["offline", "offline", "unknown"]
     );
 
     world.set_members("room", (0..=MOST_MEMBERS as usize + 1).filter(|it| *it != 1));
     world.turn(ann, Some(0), State::Online);
     world.play(5).await;
     assert_eq!([world.seen(cara, 0), world.seen(ann, 0)], ["offline", "online"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_was_away_learns_whom_it_no_longer_sees_and_nothing_of_later_members() {
+    for returns_to in 0..3 {
+        let mut world = World::new(3);
+        world.set_members("left by ann", [0, 1, 2, 3]);
+        world.set_members("left by others", [0, 4, 5]);
+        world.set_members("kept", [0, 2, 5]);
+        let ann = world.connect(0, 0);
+        (1..=6).for_each(|user| _ = world.connect(user, 1));
+        world.play(12).await;
+        world.turn(ann, None, State::Online);
+        world.set_members("left by ann", [0, 1, 2]);
+        world.set_members("left by ann", [1, 2]);
+        world.set_members("left by ann", [1, 2, 6]);
+        world.set_members("left by others", [0]);
+        world.play(1200).await;
+        // This one has only a copy of the table.
+        world.nodes[2] = Node::start(2);
+        world.play(2).await;
+        // Her first answer comes from another worker than the next.
+        world.turn(ann, Some(1), State::Online);
+        world.poll(ann);
+        world.turn(ann, Some(returns_to), State::Online);
+        world.play(5).await;
+        assert_eq!(
+            [1, 2, 3, 4, 5, 6].map(|user| world.seen(ann, user)),
+            ["offline", "online", "offline", "offline", "online", "unknown"]
+        );
+        world.devices[ann].answers = 0;
+        world.play(10).await;
+        assert_eq!(world.devices[ann].answers, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_devices_say_after_a_move_shows_in_five_seconds() {
+    let mut world = World::new(3);
+    world.set_members("room", 0..2);
+    let [laptop, phone, bob] = [(0, 1), (0, 1), (1, 0)].map(|(user, at)| world.connect(user, at));
+    world.play(12).await;
+    for (worker, says, shown) in [
+        (2, State::Unavailable, "unavailable"),
+        (1, State::Online, "online"),
+        (0, State::Unavailable, "unavailable"),
+    ] {
+        world.devices[bob].heard.clear();
+        [laptop, phone].into_iter().for_each(|device| world.turn(device, Some(worker), says));
+        world.play(5).await;
+        assert_eq!(world.devices[bob].heard, [(user(0).into(), shown.into())]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_that_is_set_at_any_worker_holds_until_a_device_polls_again() {
+    use State::{Offline, Online, Unavailable};
+    for (says, set) in [(Online, Unavailable), (Online, Offline), (Unavailable, Online)] {
+        for worker in 0..3 {
+            let mut world = World::new(3);
+            world.set_members("room", 0..2);
+            let [laptop, phone, bob] = [(0, 1), (0, 2), (1, 0)].map(|it| world.connect(it.0, it.1));
+            world.turn(laptop, Some(1), says);
+            world.turn(phone, Some(2), says);
+            world.play(12).await;
+            let presence = world.nodes[worker].presence.clone();
+            presence.set_by_hand(&presence.local(&user(0)), set);
+            for seconds in [5, 60] {
+                world.play(seconds).await;
+                assert_eq!(world.seen(bob, 0).parse(), Ok(set), "at {worker}");
+            }
+            presence.set_by_hand(&presence.local(&user(0)), set);
+            world.play(1).await;
+            world.turn(laptop, Some(1), says);
+            world.turn(phone, Some(2), says);
+            world.play(5).await;
+            assert_eq!(world.seen(bob, 0).parse(), Ok(says), "at {worker}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

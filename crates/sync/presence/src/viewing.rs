@@ -13,8 +13,9 @@ use crate::{
     clock::{Micros, SECOND},
     entry::RoomKey,
     gossip::SLACK,
+    leaving::Leaves,
     local::Inner,
-    table::Table,
+    table::{Entry, Table},
     ticks,
 };
 
@@ -31,16 +32,22 @@ pub struct View {
     /// In order, each with when the user joined it.
     rooms: Box<[(RoomKey, Position)]>,
     last_join: Position,
+    last_leave: Position,
+    pub leaves: Leaves,
     is_unsquared: bool,
 }
 
 impl View {
     /// After a device's last look. A poll may be parked for ten minutes.
     pub const KEPT: Ticks = ticks(660);
+
+    pub fn sees(&self, entry: &Entry) -> bool {
+        entry.rooms.keys.iter().any(|key| self.rooms.binary_search_by_key(key, |it| it.0).is_ok())
+    }
 }
 
 /// The part of a sync token that says how far its device has been told.
-pub type Mark = [u8; 18];
+pub type Mark = [u8; 26];
 
 struct Place {
     /// Names the table's history.
@@ -49,18 +56,24 @@ struct Place {
     stamp: Micros,
     /// By how many seconds that worker's table may have been behind.
     lag_s: u16,
+    /// It has not been told of the user's leaves after this, though its token is past them.
+    leaves_upto: Position,
 }
 
 impl Place {
+    const ALL_LEAVES: Position = Position(u64::MAX);
+
     fn read(mark: &Mark) -> Self {
         let (born, rest) = mark.split_first_chunk().expect("a mark is longer");
         let (process, rest) = rest.split_first_chunk().expect("a mark is longer");
-        let (stamp, lag_s) = rest.split_first_chunk().expect("a mark is longer");
+        let (stamp, rest) = rest.split_first_chunk().expect("a mark is longer");
+        let (leaves_upto, lag_s) = rest.split_first_chunk().expect("a mark is longer");
         Self {
             born: u32::from_le_bytes(*born),
             process: u32::from_le_bytes(*process),
             stamp: u64::from_le_bytes(*stamp),
             lag_s: u16::from_le_bytes([lag_s[0], lag_s[1]]),
+            leaves_upto: Position(u64::from_le_bytes(*leaves_upto)),
         }
     }
 
@@ -69,7 +82,8 @@ impl Place {
         mark[..4].copy_from_slice(&self.born.to_le_bytes());
         mark[4..8].copy_from_slice(&self.process.to_le_bytes());
         mark[8..16].copy_from_slice(&self.stamp.to_le_bytes());
-        mark[16..].copy_from_slice(&self.lag_s.to_le_bytes());
+        mark[16..24].copy_from_slice(&self.leaves_upto.0.to_le_bytes());
+        mark[24..].copy_from_slice(&self.lag_s.to_le_bytes());
         mark
     }
 }
@@ -82,6 +96,13 @@ pub struct Viewer<'a> {
     pub mark: Option<&'a Mark>,
     /// That of its token. It is told all of a room that the user has joined since.
     pub since: Position,
+}
+
+impl Viewer<'_> {
+    /// It has been told of the user's leaves up to this.
+    fn leaves_upto(self) -> Position {
+        self.mark.map_or(Place::ALL_LEAVES, |mark| Place::read(mark).leaves_upto.min(self.since))
+    }
 }
 
 /// A device's range of stamps at this worker.
@@ -122,17 +143,24 @@ impl Presence {
     /// For each look at a poll. Returns whether presence alone is reason to answer it.
     ///
     /// `rooms` are the user's joined ones, each with when they joined. They are read only for a new `edition`.
-    pub fn look<'r, Rooms: Iterator<Item = (&'r RoomId, Position)>>(
+    /// `ends` are all that they have ever left, each with when they last did.
+    pub fn look<'r, Rooms, Ends>(
         &self,
-        Viewer { local, session, mark, .. }: Viewer,
+        viewer @ Viewer { local, session, mark, .. }: Viewer,
         edition: (u64, Position),
         rooms: impl FnOnce() -> Rooms,
-    ) -> bool {
+        ends: impl Fn() -> Ends,
+    ) -> bool
+    where
+        Rooms: Iterator<Item = (&'r RoomId, Position)>,
+        Ends: Iterator<Item = (&'r RoomId, Position)>,
+    {
         let inner = &mut *local.inner.lock();
         if inner.view.as_ref().is_none_or(|view| view.edition != edition) {
             let own = (self.key_of(local.user.as_str()), Position(0));
             let keys = rooms().map(|(room, joined)| (self.key_of_room(room), joined));
-            self.view_through(local, inner, edition, keys.chain([own]).collect());
+            let last_leave = ends().map(|(_, position)| position).max().unwrap_or_default();
+            self.view_through(local, inner, edition, keys.chain([own]).collect(), last_leave);
         }
         let (lack, now) = (self.lack(mark), self.ticks());
         let device = inner.device(session);
@@ -150,7 +178,11 @@ impl Presence {
                 self.table.write().news.push_back((now, newest, Arc::downgrade(local)));
             }
         }
-        let is_due = device.due > after;
+        let (mut is_due, leaves_upto) = (device.due > after, viewer.leaves_upto());
+        if let Some(view) = inner.view.as_mut().filter(|view| view.last_leave > leaves_upto) {
+            self.note_leaves(local, view, ends().filter(|(_, position)| *position > leaves_upto));
+            is_due |= view.leaves.has_news_after(leaves_upto);
+        }
         if !is_from_here || after < self.forgotten_upto.load(SeqCst) {
             self.square_if_needed(local, inner, mark);
         }
@@ -163,20 +195,22 @@ impl Presence {
         inner: &mut Inner,
         edition: (u64, Position),
         mut rooms: Box<[(RoomKey, Position)]>,
+        last_leave: Position,
     ) {
         rooms.sort_unstable();
-        let (former, is_unsquared) =
-            inner.view.take().map(|it| (it.rooms, it.is_unsquared)).unwrap_or_default();
+        let (former, leaves, is_unsquared) =
+            inner.view.take().map(|it| (it.rooms, it.leaves, it.is_unsquared)).unwrap_or_default();
         let lacks =
             |rooms: &[(RoomKey, _)], key| rooms.binary_search_by_key(key, |it| it.0).is_err();
         let mut table = self.table.write();
         former.iter().filter(|it| lacks(&rooms, &it.0)).for_each(|it| table.unwatch(it.0, local));
         rooms.iter().filter(|it| lacks(&former, &it.0)).for_each(|it| table.watch(it.0, local));
         let last_join = rooms.iter().map(|it| it.1).max().unwrap_or_default();
-        inner.view = Some(View { edition, rooms, last_join, is_unsquared });
+        inner.view = Some(View { edition, rooms, last_join, last_leave, leaves, is_unsquared });
     }
 
     pub(crate) fn stop_viewing_if_idle(&self, local: &Arc<Local>, inner: &mut Inner) {
+        inner.view.iter_mut().for_each(|view| view.leaves.forget_unneeded(self.ticks()));
         if let Some(view) =
             inner.view.take_if(|_| inner.devices.iter().all(|it| it.viewed.is_none()))
         {
@@ -193,12 +227,19 @@ impl Presence {
         // Before the viewer's own, which is written first.
         let (born, mut stamp) = (self.born.load(SeqCst), self.stamp.load(SeqCst));
         let Some((lack, view)) = self.lack(mark).zip(inner.view.as_ref()) else {
-            return Told { mark: mark.copied(), events };
+            let kept = |mark| Place { leaves_upto: viewer.leaves_upto(), ..Place::read(mark) };
+            return Told { mark: mark.map(|mark| kept(mark).write()), events };
         };
+        let (left_behind, upto) = view.leaves.news_after(viewer.leaves_upto(), MOST_EVENTS);
+        let leaves_upto = if upto < view.last_leave { upto } else { Place::ALL_LEAVES };
         let mut rest_upto = 0;
-        if local.newest.load(SeqCst) > lack.after || view.last_join > since {
+        if local.newest.load(SeqCst) > lack.after
+            || view.last_join > since
+            || !left_behind.is_empty()
+        {
             let (table, now) = (self.table.read(), self.clock.now());
-            let mut news = news_for(&table, view, lack.after, mark.is_some().then_some(since));
+            let since = mark.is_some().then_some(since);
+            let mut news = news_for(&table, view, lack.after, since, left_behind);
             news.retain(|(_, user, _)| shows(user));
             news.drain(..news.len().saturating_sub(limit));
             stamp = table.stamp;
@@ -216,7 +257,10 @@ impl Presence {
         let lag_s = stamp.saturating_sub(self.complete.load(SeqCst)).div_ceil(SECOND);
         let lag_s = lag_s.try_into().unwrap_or(u16::MAX);
         Told {
-            mark: Some(Place { born: born as u32, process: self.process, stamp, lag_s }.write()),
+            mark: Some(
+                Place { born: born as u32, process: self.process, stamp, lag_s, leaves_upto }
+                    .write(),
+            ),
             events,
         }
     }
@@ -293,21 +337,24 @@ fn news_for<'t>(
     view: &View,
     after: Micros,
     since: Option<Position>,
+    left_behind: Vec<&'t UserId>,
 ) -> Vec<(Micros, &'t UserId, Option<&'t Status>)> {
-    let is_seen = |key: &RoomKey| view.rooms.binary_search_by_key(key, |it| it.0).is_ok();
     let mut news = Vec::new();
+    let mut gone = Vec::from_iter(left_behind.into_iter().map(|user| (0, user)));
     for &(room, joined) in &view.rooms {
         let is_new = since.is_none_or(|since| joined > since);
         let members = table.shown_after(room, if is_new { 0 } else { after });
         news.extend(members.map(|(stamp, it)| (stamp, &*it.user, Some(&it.claim.status))));
-        let watched = table.watched.get(&room).filter(|_| !is_new);
-        for (user, stamp) in watched.into_iter().flat_map(|it| &it.partings) {
-            if *stamp > after && table.get(user).is_none_or(|it| !it.rooms.keys.iter().any(is_seen))
-            {
-                news.push((*stamp, user, None));
-            }
+        if !is_new {
+            gone.extend(table.left_after(room, after).map(|(stamp, it)| (stamp, &*it.user)));
+            let partings = table.watched.get(&room).into_iter().flat_map(|it| &it.partings);
+            gone.extend(partings.filter(|it| it.1 > after).map(|(user, stamp)| (*stamp, &**user)));
         }
     }
+    gone.sort_unstable_by_key(|(stamp, user)| (*user, *stamp));
+    gone.dedup_by_key(|(_, user)| *user);
+    gone.retain(|(_, user)| table.get(user).is_none_or(|it| !view.sees(it)));
+    news.extend(gone.into_iter().map(|(stamp, user)| (stamp, user, None)));
     news.sort_unstable_by_key(|(stamp, user, _)| (*stamp, *user));
     news.dedup_by_key(|(stamp, user, _)| (*stamp, *user));
     news

@@ -60,7 +60,16 @@ impl<B: Backend> Poll<'_, B> {
                 Some((&*own.standing.room, own.standing.memberships.last()?.position))
             })
         };
-        presence.look(viewer, (user.serial, all.last_move), joined)
+        let ends = || {
+            all.all().iter().filter_map(|own| {
+                let (room, memberships) = (&*own.standing.room, &own.standing.memberships);
+                Some((
+                    room,
+                    halyard_protocol::Viewer { user: &user.id, memberships }.last_stay_end()?,
+                ))
+            })
+        };
+        presence.look(viewer, (user.serial, all.last_move), joined, ends)
     }
 
     /// The answer's events. `token` is its next one.
