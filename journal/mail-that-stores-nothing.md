@@ -25,8 +25,9 @@ swap, which was decided between them, still succeed. It also ends a reset whose 
 | A link that adds the address by itself, on the account page | Whoever reads a mistyped address would get the account. So the browser that asked must finish, as an app does |
 
 Only a confirmed link is stored, as one of sign-on's decisions. A grant names the log's epoch, since a restore can bring the old
-password back. A client whose answer was lost repeats a spent reset. It gets 200 if the password is already the one that it asks for.
-That is a guess at the password, and is paced as one.
+password back. A client whose answer was lost repeats a spent reset. It gets 200 if the stored hash is the very one that it asks for.
+That is a guess at the password, and is paced as one. At first any hash of that password would do, so a link claimed a logout that
+another change had never made. Now the link holds the salt, and the wish to log out is mixed into that.
 
 ## What would show who has an account
 
@@ -75,4 +76,4 @@ that its addresses are unique, so it could bring the account's row in the earlie
 | Upgrades | Nothing is offered or read before the finalize |
 | Moves | A last pass writes addresses as entries, and the next takes them back |
 
-Registration by email and notifications by email were not built. Nobody but the author has tried this against the table.
+Registration by email and notifications by email were not built.

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     addresses, passwords,
     proofs::{Decision, Topic},
-    sessions::check_password,
 };
 
 pub const LIFETIME_MS: u64 = 60 * 60_000;
@@ -44,6 +43,8 @@ pub struct Reset {
     listing: Listing,
     /// A digest of that password's hash.
     replaces: u128,
+    /// For the new hash, which so shows whether this link has set it, and whether that logged devices out.
+    salt: u128,
 }
 
 impl Grant {
@@ -92,14 +93,13 @@ impl Reset {
         let credentials = services.read(ReadCredentials { user: user.clone() }).await?;
         Ok(credentials.and_then(|it| it.password_hash).map(|hash| {
             let replaces = services.brief_seal().digest(&hash);
-            (listed.address, Self { user, listing: listed.listing, replaces })
+            (listed.address, Self { user, listing: listed.listing, replaces, salt: rand::random() })
         }))
     }
 
     /// The password that it would replace, unless it is spent.
     pub async fn check(&self, services: &Services) -> Result<CheckedPassword> {
-        let credentials = services.read(ReadCredentials { user: self.user.clone() }).await?;
-        let hash = credentials.and_then(|it| it.password_hash);
+        let hash = self.stored(services).await?;
         let hash = hash.filter(|hash| services.brief_seal().digest(hash) == self.replaces);
         hash.map(CheckedPassword).ok_or_else(spent_link)
     }
@@ -114,22 +114,25 @@ impl Reset {
         // Hashing is costly, and a repeat is a guess at the password.
         services.login_limiter.check_address(from)?;
         services.login_limiter.check(&format!("reset of {}", self.user))?;
-        match self.set(services, password.clone(), logs_out).await {
-            Err(refusal @ Error::Refused { status: 403, .. }) => {
-                // A client whose answer was lost finds the password that it has asked for.
-                let is_spent = self.check(services).await.is_err_and(|it| it == spent_link());
-                if !is_spent || check_password(services, &self.user, &password).await?.is_none() {
-                    return Err(refusal);
-                }
+        let hash = passwords::hash_with_salt(password, self.salt ^ u128::from(logs_out)).await?;
+        match self.set(services, hash.clone(), logs_out).await {
+            // A client whose answer was lost finds the very hash that it has asked for.
+            Err(Error::Refused { status: 403, .. })
+                if self.stored(services).await? == Some(hash) =>
+            {
                 services.cluster.enforce_logouts(self.user.as_str()).await
             }
             outcome => outcome,
         }
     }
 
-    async fn set(&self, services: &Services, password: String, logs_out: bool) -> Result<()> {
+    async fn stored(&self, services: &Services) -> Result<Option<String>> {
+        let credentials = services.read(ReadCredentials { user: self.user.clone() }).await?;
+        Ok(credentials.and_then(|it| it.password_hash))
+    }
+
+    async fn set(&self, services: &Services, password_hash: String, logs_out: bool) -> Result<()> {
         let (user, checked) = (self.user.clone(), Some(self.check(services).await?));
-        let password_hash = passwords::hash(password).await?;
         let log_out = if logs_out { Devices::All } else { Devices::These(Vec::new()) };
         let set = SetPassword { user: user.clone(), checked, password_hash, log_out };
         services.cluster.write(ResetPassword { user, listing: self.listing, set }).await

@@ -26,11 +26,15 @@ static RUNNING: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from).div_ceil(2)));
 
 pub async fn hash(password: String) -> Result<String> {
+    hash_with_salt(password, rand::random()).await
+}
+
+pub async fn hash_with_salt(password: String, salt: u128) -> Result<String> {
     if password.is_empty() || password.len() > MAX_PASSWORD_BYTES {
         let message = format!("A password has 1 to {MAX_PASSWORD_BYTES} bytes");
         return Err(Error::refused(400, "M_WEAK_PASSWORD", message));
     }
-    with_permit(move || hash_now(&password)).await
+    with_permit(move || hash_now(&password, salt)).await
 }
 
 /// Synapse hashes a password's NFKC form, in which `²` is `2`, and other servers hash it as typed.
@@ -47,7 +51,7 @@ pub async fn verify(password: String, hash: Option<String>) -> Result<bool> {
 /// Takes as long when there is no hash to check against, so timing doesn't tell the two apart.
 fn verify_now(password: &str, hash: Option<&str>) -> bool {
     let Some(hash) = hash else {
-        std::hint::black_box(hash_now(password));
+        std::hint::black_box(hash_now(password, 0));
         return false;
     };
     // Synapse's pepper follows its hash as text.
@@ -105,8 +109,8 @@ pub fn check_foreign(hash: &str) -> Result<()> {
     )))
 }
 
-fn hash_now(password: &str) -> String {
-    let hash = Argon2::default().hash_password(password.as_bytes());
+fn hash_now(password: &str, salt: u128) -> String {
+    let hash = Argon2::default().hash_password_with_salt(password.as_bytes(), &salt.to_le_bytes());
     hash.expect("the default parameters hash any password").to_string()
 }
 
@@ -145,7 +149,7 @@ mod tests {
     #[tokio::test]
     async fn an_imported_hash_is_taken_only_if_it_can_be_checked_in_reasonable_time() {
         let bcrypt = bcrypt::hash("open sesame", 4).unwrap();
-        let argon2 = hash_now("open sesame");
+        let argon2 = hash_now("open sesame", 1);
         for stored in [&bcrypt, &argon2] {
             assert_eq!(check_foreign(stored), Ok(()));
             assert_eq!(verify("open sesame".into(), Some(stored.clone())).await, Ok(true));
