@@ -128,6 +128,18 @@ class Service:
         return pairs
 
 
+class TwoClients(Site):
+    """Its provider is also listed first under another client id."""
+
+    def launch(self, running: ExitStack) -> None:
+        [table] = [it for it in self.settings.split("\n[") if it.startswith("[sign_on.providers]]")]
+        other = table.replace('"oidc"', '"first"').replace('"halyard"', '"another"')
+        self.settings = self.settings.replace(
+            table, f"{other.replace('Example ID', 'Other')}\n[{table}"
+        )
+        super().launch(running)
+
+
 def token(kind: str) -> str:
     return f"{kind}_{secrets.token_hex(15)}_{secrets.token_hex(3)}"
 
@@ -154,7 +166,10 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
     with home.running, ExitStack() as running:
         home.run(folder, [], "postgres")
         (folder / "site").mkdir()
-        site, users = Site(running, folder / "site", 3600), [home.register("u") for _ in range(6)]
+        site, users = (
+            TwoClients(running, folder / "site", 3600),
+            [home.register("u") for _ in range(6)],
+        )
         ann, room = users[0], users[0].create_room(encrypted=False)
         devices = ["OLD", "COMPAT", "ENDED", "APP", "LEAVER", "GONE", "SECRET"]
         login = {"type": "m.login.password", "user": ann.id, "password": PASSWORD}
@@ -177,8 +192,9 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
                 version=nth % 4 + 1,
                 hashed_password=hashes()[nth % 4],
             )
+        mas.add("users", username="unprovisioned")
         mas.add("user_emails", user_id=ids[0], email="Ann@a.test")
-        provider = {"scope": "openid", "client_id": "a", "token_endpoint_auth_method": "none"}
+        provider = {"scope": "openid", "client_id": "halyard", "token_endpoint_auth_method": "none"}
         providers = [
             mas.add("upstream_oauth_providers", issuer=it, claims_imports="{}", **provider)
             for it in (f"{site.issuer}/", "https://other.test")
@@ -219,6 +235,7 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
             assert "Stop the service" in copy("--mas-config", config, "--last")[1]
         code, report = copy("--mas-config", config, "--last")
         assert code == 0 and f"{ann.id} could ask to be an admin" in report, report
+        assert "@unprovisioned:home.test is left behind" in report, report
         site.workers[0].kill()
         yield SimpleNamespace(site=site, users=users, room=room, tokens=tokens)
 

@@ -103,7 +103,10 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     let taken = std::mem::take(&mut *taken.lock());
     // Any pass reports a provider that is missing, so that the last is not the first to.
     let providers = match &pass.mas {
-        Some(mas) => mas.providers().await?,
+        Some(mas) => {
+            mas.list_unprovisioned(&users).await?;
+            mas.providers().await?
+        }
         None => Vec::new(),
     };
     if pass.is_last {

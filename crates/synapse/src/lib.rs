@@ -40,7 +40,11 @@ use ruma::UserId;
 use tokio::task::JoinSet;
 
 use crate::{database::Database, target::Target};
-pub use crate::{mas::settings::Settings as MasSettings, report::Report, settings::Settings};
+pub use crate::{
+    mas::settings::{Provider, Settings as MasSettings},
+    report::Report,
+    settings::Settings,
+};
 
 /// The owner of the notes on the move as a whole.
 const MOVE: &str = "the move";

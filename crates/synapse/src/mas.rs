@@ -7,7 +7,10 @@ mod providers;
 mod sessions;
 pub mod settings;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use anyhow::{Result, ensure};
 use halyard_account_api::peppered;
@@ -108,6 +111,19 @@ impl Service {
         for (what, rows) in LEFT_BEHIND {
             let count = self.database.number(&format!("SELECT count(*) FROM {rows}"), &[]).await?;
             pass.report.left_behind(what, count as usize);
+        }
+        Ok(())
+    }
+
+    /// The service makes an account at Synapse some time after its own, and that can fail.
+    pub async fn list_unprovisioned(&self, at_synapse: &[String]) -> Result<()> {
+        let known = HashSet::<&str>::from_iter(at_synapse.iter().map(String::as_str));
+        let sql = "SELECT username FROM users WHERE deactivated_at IS NULL";
+        let rows: Vec<(String,)> = self.database.rows(sql, &[]).await?;
+        let users = rows.iter().filter_map(|(name,)| self.user(name));
+        for user in users.filter(|it| !known.contains(it.as_str())) {
+            self.report
+                .changed(format!("{user} is left behind, because Synapse has no such account"));
         }
         Ok(())
     }

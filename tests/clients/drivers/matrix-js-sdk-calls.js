@@ -6,9 +6,9 @@ import { createClient } from "matrix-js-sdk";
 await serve(
   {},
   {
-    async call({ baseUrl, accessToken, name, args }) {
+    async call({ name, args, ...options }) {
       try {
-        return { ...(await createClient({ baseUrl, accessToken })[name](...args)), status: 200 };
+        return { ...(await createClient(options)[name](...args)), status: 200 };
       } catch (error) {
         return { error: error.message, ...error.data, status: error.httpStatus };
       }

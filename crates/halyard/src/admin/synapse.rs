@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use halyard_model::Role;
-use halyard_synapse::{MasSettings, Settings, Stage};
+use halyard_synapse::{MasSettings, Provider, Settings, Stage};
 
 use super::remote::Remote;
 use crate::config::Config;
@@ -33,7 +33,12 @@ pub async fn run(args: Args, configs: impl FnOnce() -> Result<Vec<Config>>) -> R
     // A dry run does without, and then knows none of the cluster's providers.
     let configs = configs();
     let providers = configs.iter().flatten().flat_map(|it| &it.sign_on.providers);
-    let providers = providers.map(|it| (it.issuer.clone(), it.id.clone())).collect();
+    let providers = providers.map(|it| Provider {
+        id: it.id.clone(),
+        issuer: it.issuer.clone(),
+        client_id: it.client_id.clone(),
+    });
+    let providers = providers.collect();
     let mas = (!args.mas_config.is_empty()).then(|| MasSettings::read(&args.mas_config, providers));
     let settings = Settings::read(&args.files, mas.transpose()?)?;
     if args.dry_run {

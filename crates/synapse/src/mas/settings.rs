@@ -32,18 +32,25 @@ const DATABASE_KEYS: [(&str, &str); 10] = [
     ("ssl_key_file", "sslkey"),
 ];
 
+/// One of Halyard's own.
+#[derive(Clone)]
+pub struct Provider {
+    pub id: String,
+    pub issuer: String,
+    pub client_id: String,
+}
+
 #[derive(Clone)]
 pub struct Settings {
     pub(super) database: Arc<postgres::Address>,
     /// By each scheme's version. `None` if the service takes no passwords.
     pub(super) peppers: Option<HashMap<i64, Vec<u8>>>,
-    /// The issuer and the id of each of Halyard's own.
-    pub(super) providers: Vec<(String, String)>,
+    pub(super) providers: Vec<Provider>,
 }
 
 impl Settings {
     /// Later files add to earlier ones, and relative paths start at the first.
-    pub fn read(files: &[PathBuf], providers: Vec<(String, String)>) -> Result<Self> {
+    pub fn read(files: &[PathBuf], providers: Vec<Provider>) -> Result<Self> {
         let mut all = Value::Null;
         for file in files {
             let more = serde_norway::from_str(&read(file)?).with_context(|| {
@@ -55,7 +62,7 @@ impl Settings {
         Self::of(&all, home, providers).with_context(|| format!("in the configuration of {NAME}"))
     }
 
-    fn of(all: &Value, home: &Path, providers: Vec<(String, String)>) -> Result<Self> {
+    fn of(all: &Value, home: &Path, providers: Vec<Provider>) -> Result<Self> {
         ensure!(
             all.is_mapping() && all["database"].is_mapping() && all["server_name"].is_null(),
             "the service's `database` is missing. Give --mas-config each file that the service is started with"
