@@ -25,6 +25,8 @@ Only changes behind a room's mark need a note: a redaction, history in a gap, an
   The index has each event's commit and visibility, so a count is exact without reading every match.
 - **Rank uses no statistics of the corpus.** They differ between replicas and over time, which would break paging, and they tell of other rooms.
 - **Single characters and phrases for Chinese and Japanese.** A dictionary is tens of megabytes, and misses a word that it has cut differently.
+- **A word is folded by Unicode's own tables and by the engine's.** Marks go by their combining class, case goes by way of the capitals, and the
+  engine's filter takes `ł` and `ø` apart. Transliterating everything would join unrelated words, and dropping every mark would take the vowels out of Hindi.
 - **An erased user's messages are found by nobody,** though some members can still read them. That is stricter than `/messages`.
 
 ## What was measured

@@ -10,8 +10,9 @@ use halyard_protocol::search::{Key, Precedence};
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::Value;
 use tantivy::{
-    DocId, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument, Term,
-    columnar::Column,
+    COLLECT_BLOCK_BUFFER_LEN, DocId, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument,
+    Term,
+    columnar::{Column, RowId},
     query::RangeQuery,
     schema::{
         FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TextFieldIndexing, TextOptions,
@@ -22,7 +23,7 @@ use tantivy::{
 use crate::words::Words;
 
 /// Raise it with any change of what an event becomes, tokens included. Older indexes are then made again.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 const TOKENIZER: &str = "words";
 
 pub const START: Place = Place { commit: CommitNo(0), index: i64::MIN };
@@ -199,10 +200,18 @@ impl Described {
     }
 }
 
+/// How many events are described at a time, at most.
+pub const BLOCK: usize = COLLECT_BLOCK_BUFFER_LEN;
+
 /// Describes the events of one segment, which must have some.
 pub struct Columns {
     unsigned: [Column<u64>; 5],
     index: Column<i64>,
+    /// These hold the last block.
+    found: Vec<DocId>,
+    rows: Vec<RowId>,
+    values: [[u64; BLOCK]; 5],
+    indexes: [i64; BLOCK],
 }
 
 impl Columns {
@@ -211,15 +220,33 @@ impl Columns {
         let Fields { room, commit, origin_server_ts, sender, traits, index, .. } = *FIELDS;
         let [a, b, c, d, e] =
             [room, commit, origin_server_ts, sender, traits].map(|field| columns.u64(name(field)));
-        Ok(Self { unsigned: [a?, b?, c?, d?, e?], index: columns.i64(name(index))? })
+        Ok(Self {
+            unsigned: [a?, b?, c?, d?, e?],
+            index: columns.i64(name(index))?,
+            found: Vec::new(),
+            rows: Vec::new(),
+            values: [[0; BLOCK]; 5],
+            indexes: [0; BLOCK],
+        })
     }
 
-    /// An event has one value in every column and a mark has none, so all columns have the same rows.
-    pub fn describe(&self, document: DocId) -> Described {
-        let row = self.index.index.value_row_ids(document).start;
-        let [room, commit, origin_server_ts, sender, traits] =
-            self.unsigned.each_ref().map(|column| column.values.get_val(row));
-        let place = Place { commit: CommitNo(commit), index: self.index.values.get_val(row) };
-        Described { room, place, origin_server_ts, sender, traits: Traits::unpacked(traits) }
+    /// Reads each column for all of them at once. An event has one value in every column and a mark has none, so
+    /// all columns have the same rows.
+    pub fn describe<'a>(&'a mut self, events: &[DocId]) -> impl Iterator<Item = Described> + 'a {
+        let Self { unsigned, index, found, rows, values, indexes } = self;
+        found.clear();
+        rows.clear();
+        index.index.docids_to_rowids(events, found, rows);
+        assert_eq!(rows.len(), events.len(), "only events have words");
+        for (column, values) in unsigned.iter().zip(&mut *values) {
+            column.values.get_vals(rows, &mut values[..rows.len()]);
+        }
+        index.values.get_vals(rows, &mut indexes[..rows.len()]);
+        (0..rows.len()).map(|nth| {
+            let [room, commit, origin_server_ts, sender, traits] =
+                values.each_ref().map(|it| it[nth]);
+            let place = Place { commit: CommitNo(commit), index: indexes[nth] };
+            Described { room, place, origin_server_ts, sender, traits: Traits::unpacked(traits) }
+        })
     }
 }

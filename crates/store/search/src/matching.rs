@@ -24,7 +24,7 @@ use tantivy::{
 
 use crate::{
     backlog::{Change, Mark},
-    document::{Columns, Described, FIELDS, Text, hash, index_builder},
+    document::{BLOCK, Columns, Described, FIELDS, Text, hash, index_builder},
     index::Snapshot,
     sight::{Searcher, Sight},
     words::{Phrase, Sought},
@@ -252,26 +252,35 @@ impl<'a> Search<'a> {
         if matches.doc() == TERMINATED {
             return Ok(());
         }
-        let columns = Columns::of(segment)?;
+        let mut columns = Columns::of(segment)?;
         let scorers = ranked.iter().map(|phrase| phrase.scorer(segment, 1.0));
         let mut scorers = tantivy::Result::<Vec<_>>::from_iter(scorers)?;
         let own = Term::from_field_u64(FIELDS.exception, self.user);
         let exceptions = segment.inverted_index(FIELDS.exception)?;
         let mut exceptions = exceptions.read_postings(&own, IndexRecordOption::Basic)?;
-        let mut next = matches.doc();
-        while next != TERMINATED && self.work <= MOST_MATCHES {
-            let document = std::mem::replace(&mut next, matches.advance());
-            let event = columns.describe(document);
-            let Some(room) = self.rooms.get(&event.room) else { continue };
-            let is_exception = exceptions.as_mut().is_some_and(|it| reaches(it, document));
-            self.work += 1;
-            if !segment.is_deleted(document)
-                && self.passes_filter(&event)
-                && self.is_shown(room, &event, source, is_exception)
-            {
-                // Whole numbers, so that the sum does not depend on the order.
-                let scores = scorers.iter_mut().map(|it| reaches(it, document).then(|| it.score()));
-                self.keep(event.precedence(scores.flatten().map(|it| (it * 1000.0) as u32).sum()));
+        // Rooms are indexed one after another, so most matches are in the room of the one before.
+        let (mut block, mut last) = ([0; BLOCK], None);
+        while self.work <= MOST_MATCHES
+            && let count @ 1.. = matches.fill_buffer(&mut block)
+        {
+            for (event, &document) in columns.describe(&block[..count]).zip(&block) {
+                last.take_if(|(id, _)| *id != event.room);
+                let (_, room) =
+                    *last.get_or_insert_with(|| (event.room, self.rooms.get(&event.room)));
+                let Some(room) = room else { continue };
+                let is_exception = exceptions.as_mut().is_some_and(|it| reaches(it, document));
+                self.work += 1;
+                if !segment.is_deleted(document)
+                    && self.passes_filter(&event)
+                    && self.is_shown(room, &event, source, is_exception)
+                {
+                    // Whole numbers, so that the sum does not depend on the order.
+                    let scores =
+                        scorers.iter_mut().map(|it| reaches(it, document).then(|| it.score()));
+                    self.keep(
+                        event.precedence(scores.flatten().map(|it| (it * 1000.0) as u32).sum()),
+                    );
+                }
             }
         }
         Ok(())

@@ -242,7 +242,7 @@ fn however_far_the_index_has_come_a_search_finds_what_the_timeline_shows() {
 #[test]
 fn words_match_in_any_form_and_unspaced_scripts_by_any_part() {
     let mut scene = Scene::new();
-    let cases: [(&str, &[&str], &[&str]); 8] = [
+    let cases: [(&str, &[&str], &[&str]); 11] = [
         (
             "We deployed the Café's menu",
             &["DEPLOY", "deploying", "cafe", "menu we"],
@@ -266,6 +266,9 @@ fn words_match_in_any_form_and_unspaced_scripts_by_any_part() {
         ("新しいｉＰｈｏｎｅを買った", &["iphone", "iPhoneを"], &["phone"]),
         ("회의는 서울에서 합니다", &["서울", "회의"], &["울서"]),
         ("ΟΔΥΣΣΈΑΣ и Ёжик, नमस्ते", &["οδυσσεας", "ежик", "नमस्ते"], &["नमस"]),
+        ("Straße in Łódź, sagt Søren", &["STRASSE", "STRAẞE", "lodz", "soren"], &["strase"]),
+        ("IŞIK İzmir'de Đà Nẵng", &["ışık", "isik", "izmir", "da nang"], &["isk"]),
+        ("مُحَمَّد שָׁלוֹם कुल", &["محمد", "محـمد", "שלום", "कुल"], &["محمود", "कल"]),
         ("done🎉", &["🎉", "done"], &["🎊"]),
     ];
     let said = cases.map(|(body, ..)| scene.send(message(body)));

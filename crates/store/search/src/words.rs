@@ -7,9 +7,13 @@
 use std::{borrow::Cow, collections::BTreeSet};
 
 use frostem::{Algorithm, Stemmer};
-use halyard_protocol::finding::folded;
-use tantivy::tokenizer::{Token, TokenStream, Tokenizer};
-use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
+use tantivy::tokenizer::{
+    AsciiFoldingFilter, RawTokenizer, Token, TokenFilter, TokenStream, Tokenizer,
+};
+use unicode_normalization::{
+    UnicodeNormalization,
+    char::{canonical_combining_class, is_combining_mark},
+};
 
 /// Longer words are compared by this many of their first characters.
 const LONGEST_WORD: usize = 64;
@@ -59,6 +63,9 @@ pub fn tokens(text: &str) -> Vec<Token> {
         } else {
             continue;
         };
+        if compared.is_empty() {
+            continue;
+        }
         let (offset_from, offset_to) = (from, to);
         tokens.push(Token { offset_from, offset_to, position, text: compared, position_length: 1 });
         position += 1;
@@ -66,11 +73,27 @@ pub fn tokens(text: &str) -> Vec<Token> {
     tokens
 }
 
+/// Whether people write the same word with and without it. By Unicode's combining classes, that is true of accents,
+/// and of the vowel marks of Hebrew, Arabic and Syriac, but not of those of India's scripts.
+fn is_optional(character: char) -> bool {
+    const TATWEEL: char = '\u{0640}';
+    character == TATWEEL || matches!(canonical_combining_class(character), 1 | 10..=36 | 200..)
+}
+
+/// In lower case and without accents, also those that Unicode does not take apart, as in `ł` and `ø`.
+fn folded(word: &str) -> String {
+    let bare = word.nfd().filter(|it| !is_optional(*it));
+    // By way of the capitals, in which `ß` and `ss`, `ı` and `i`, and `ς` and `σ` are alike.
+    let lower = String::from_iter(bare.flat_map(char::to_uppercase).flat_map(char::to_lowercase));
+    let mut latin = AsciiFoldingFilter.transform(RawTokenizer::default());
+    let mut whole = latin.token_stream(&lower);
+    whole.next().map(|it| it.text.to_ascii_lowercase()).unwrap_or_default()
+}
+
 fn stem(stemmer: &Stemmer, word: &str) -> String {
-    let is_accent = |character: &char| ('\u{0300}'..='\u{036F}').contains(character);
     let plain = match word.is_ascii() {
         true => word[..word.len().min(LONGEST_WORD)].to_ascii_lowercase(),
-        false => folded(word).nfd().filter(|it| !is_accent(it)).take(LONGEST_WORD).collect(),
+        false => folded(word).chars().take(LONGEST_WORD).collect(),
     };
     match stemmer.stem(&plain) {
         Cow::Borrowed(same) if same.len() == plain.len() => plain,
