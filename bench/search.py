@@ -1,7 +1,10 @@
 """Fills a server with messages, and times searches as Element Web makes them.
 
 It starts `halyard serve`, or with `--url` uses a server that has open registration and no rate
-limits. Words and rooms are both drawn by Zipf's law. `--data` keeps the messages for the next run.
+limits. Words and rooms are both drawn by Zipf's law, and every run has the same messages and terms.
+`--data` keeps the messages for the next run.
+
+Synapse would need days to take ten million messages, so `--database` writes them into its tables.
 """
 
 import argparse
@@ -13,13 +16,16 @@ import random
 import tempfile
 import time
 import uuid
+from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import cache, partial
 from pathlib import Path
 from statistics import median, quantiles
 from typing import Any
 from urllib.parse import quote, urlparse
 
+import synapse_rows
 from rigs.launch import Port, binary, start_whole
 
 ROOMS = 1000
@@ -34,8 +40,9 @@ TERMS = {
 }
 # One account may write only so much.
 AUTHORS = 20
-SENDERS = 2
-CONNECTIONS_A_SENDER = 128
+BATCH = 50_000
+SENDERS = 4
+CONNECTIONS_A_SENDER = 64
 
 
 class Client:
@@ -72,20 +79,30 @@ def zipf(count: int) -> list[float]:
     return list(itertools.accumulate(1 / rank for rank in range(1, count + 1)))
 
 
-def send(url: str, tokens: list[str], rooms: list[str], count: int) -> None:
-    """With no HTTP library, which would take more CPU than the server."""
-    words = random.choices(WORDS, cum_weights=zipf(len(WORDS)), k=4_000_000)
-    paths = [f"/_matrix/client/v3/rooms/{quote(room)}/send/m.room.message" for room in rooms]
-    of_rooms, address = zipf(len(rooms)), urlparse(url)
+@cache
+def prose() -> list[str]:
+    return random.Random(0).choices(WORDS, cum_weights=zipf(len(WORDS)), k=4_000_000)
 
-    async def on_one_connection(share: int) -> None:
+
+def messages_of(batch: range) -> Iterator[tuple[int, int, str]]:
+    """The number of each one's room and author, and its text."""
+    draw, words = random.Random(batch.start), prose()
+    for room in draw.choices(range(ROOMS), cum_weights=zipf(ROOMS), k=len(batch)):
+        start = draw.randrange(len(words) - 24)
+        yield room, draw.randrange(AUTHORS), " ".join(words[start : start + draw.randint(2, 24)])
+
+
+def send(url: str, tokens: list[str], rooms: list[str], batch: range) -> None:
+    """With no HTTP library, which would take more CPU than the server."""
+    paths = [f"/_matrix/client/v3/rooms/{quote(room)}/send/m.room.message" for room in rooms]
+    unsent, address = messages_of(batch), urlparse(url)
+
+    async def on_one_connection() -> None:
         reader, writer = await asyncio.open_connection(address.hostname, address.port)
-        for path in random.choices(paths, cum_weights=of_rooms, k=share):
-            start = random.randrange(len(words) - 24)
-            text = " ".join(words[start : start + random.randint(2, 24)])
+        for room, author, text in unsent:
+            path, token = paths[room], tokens[author]
             body = f'{{"msgtype":"m.text","body":"{text}"}}'
             head = f"PUT {path}/{random.getrandbits(64):x} HTTP/1.1\r\nHost: {address.netloc}"
-            token = random.choice(tokens)
             head += f"\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}"
             while True:
                 writer.write(f"{head}\r\n\r\n{body}".encode())
@@ -95,15 +112,17 @@ def send(url: str, tokens: list[str], rooms: list[str], count: int) -> None:
                     break
                 assert b"HTTP/1.1 429" in answer or b"HTTP/1.1 503" in answer, answer
                 await asyncio.sleep(0.2)
+        writer.close()
 
     async def on_all() -> None:
-        await asyncio.gather(*map(on_one_connection, shares(count, CONNECTIONS_A_SENDER)))
+        await asyncio.gather(*(on_one_connection() for _ in range(CONNECTIONS_A_SENDER)))
 
     asyncio.run(on_all())
 
 
-def shares(total: int, parts: int) -> list[int]:
-    return [len(range(nth, total, parts)) for nth in range(parts)]
+def write_rows(database: str, rooms: list[str], authors: list[str], batch: range) -> None:
+    messages = [(rooms[room], authors[author], text) for room, author, text in messages_of(batch)]
+    synapse_rows.write(database, batch.start, messages)
 
 
 def found_scene(url: str) -> dict[str, Any]:
@@ -126,13 +145,19 @@ def found_scene(url: str) -> dict[str, Any]:
     }
 
 
-def fill(url: str, scene: dict[str, Any], messages: int) -> None:
-    began, missing = time.monotonic(), max(messages - scene["messages"], 0)
-    with ProcessPoolExecutor(SENDERS) as pool:
-        scenes = [itertools.repeat(it) for it in (url, scene["authors"], scene["rooms"])]
-        list(pool.map(send, *scenes, shares(missing, SENDERS)))
-    scene["messages"] += missing
-    print(f"Sent {missing} messages in {time.monotonic() - began:.0f} s", flush=True)
+def fill(url: str, scene: dict[str, Any], messages: int, database: str | None) -> None:
+    began, missing = time.monotonic(), range(scene["messages"], messages)
+    batches = [missing[at : at + BATCH] for at in range(0, len(missing), BATCH)]
+    with ExitStack() as cleanup:
+        work = partial(send, url, scene["authors"], scene["rooms"])
+        if database and missing:
+            cleanup.enter_context(synapse_rows.filling(database))
+            whoami = lambda token: Client(url, token).call("GET", "/account/whoami", {})["user_id"]
+            authors = [whoami(token) for token in scene["authors"]]
+            work = partial(write_rows, database, scene["rooms"], authors)
+        list(cleanup.enter_context(ProcessPoolExecutor(SENDERS)).map(work, batches))
+    scene["messages"] += len(missing)
+    print(f"Sent {len(missing)} messages in {time.monotonic() - began:.0f} s", flush=True)
 
 
 def time_searches(url: str, scene: dict[str, Any], count: int) -> None:
@@ -153,6 +178,7 @@ def time_searches(url: str, scene: dict[str, Any], count: int) -> None:
     ]:
         for kind, term in TERMS.items():
             times = []
+            random.seed(f"{scope}, {kind}")
             for _ in range(count):
                 began = time.monotonic()
                 client.search(term(), rooms, order)
@@ -167,6 +193,7 @@ def main() -> None:
     parser.add_argument("--searches", type=int, default=200, help="for each row; 0 only fills")
     parser.add_argument("--data", type=Path)
     parser.add_argument("--url")
+    parser.add_argument("--database", help="that of the Synapse at --url, as libpq names it")
     options = parser.parse_args()
     with ExitStack() as cleanup:
         folder = options.data or Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
@@ -177,7 +204,8 @@ def main() -> None:
             start_whole(cleanup, Path(binary()), "serve", **where, peers={})
         url = options.url or port.url
         scene = json.loads(kept.read_text()) if kept.exists() else found_scene(url)
-        fill(url, scene, options.messages)
+        kept.write_text(json.dumps(scene))
+        fill(url, scene, options.messages, options.database)
         kept.write_text(json.dumps(scene))
         if options.searches:
             time_searches(url, scene, options.searches)
