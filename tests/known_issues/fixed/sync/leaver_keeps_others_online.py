@@ -11,7 +11,11 @@ def main(site: Site) -> list[str]:
     room = ann.room(bob)
     bob.see_online(ann)
     (ann if CONTROL else bob).must("POST", f"/rooms/{room}/leave", {})
-    return ["bob has left, and is never told that ann is offline"] * ((ann.id, "offline") not in bob.presence(8))
+    for _ in range(60):
+        ann.presence(0)
+        if (ann.id, "offline") in bob.presence(1):
+            return []
+    return ["bob has left, and is never told that ann is offline"]
 
 
 run(main)
