@@ -331,6 +331,7 @@ impl Config {
             .list_separator(",")
             .with_list_parse_key("node.roles")
             .with_list_parse_key("federation.notaries")
+            .with_list_parse_key("clients.default_rooms")
             .with_list_parse_key("clients.preview_allowed_ranges")
             .with_list_parse_key("clients.preview_denied_ranges")
             .with_list_parse_key("clients.trusted_proxies");
