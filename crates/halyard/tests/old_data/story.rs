@@ -21,7 +21,20 @@ fn lasting(mut answer: Value) -> Value {
     if let Some(fields) = answer.as_object_mut() {
         fields.retain(|field, _| !PASSING.contains(&&**field));
     }
+    drop_ages(&mut answer);
     answer
+}
+
+/// An event's `unsigned.age` depends on when it is read.
+fn drop_ages(value: &mut Value) {
+    if let Some(Value::Object(unsigned)) = value.get_mut("unsigned") {
+        unsigned.remove("age");
+    }
+    match value {
+        Value::Object(fields) => fields.values_mut().for_each(drop_ages),
+        Value::Array(items) => items.iter_mut().for_each(drop_ages),
+        _ => {}
+    }
 }
 
 pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
