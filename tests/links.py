@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Checks that every relative link in the repository's Markdown leads to a file and a heading,
-and so does every path under docs/ that any other file names."""
+and so does every path under docs/ that any other file names.
+Each test that a known issue names must exist."""
 
 import re
 import sys
@@ -14,6 +15,9 @@ NOT_OURS = {".venv", "node_modules", "target", "__pycache__", ".pytest_cache", "
 SOURCES = {".md", ".rs", ".py", ".toml", ".yaml", ".yml", ".cfg", ".conf", ""}
 LINK = re.compile(r"\]\(([^)\s]+)[^)]*\)|^\[[^\]]+\]: (\S+)$", re.MULTILINE)
 MENTION = re.compile(r"\bdocs/[\w-]+\.md(?:#[\w-]+)?")
+ISSUE_PAGES = ["docs/known-issues.md", "docs/inherent-limits.md"]
+# No setting or function that those pages name has four words.
+TEST_NAME = re.compile(r"`([a-z0-9]+(?:_[a-z0-9]+){3,})`")
 
 
 def files(folder: Path) -> Iterator[Path]:
@@ -59,6 +63,16 @@ def faults(path: Path) -> Iterator[str]:
             yield f"{path.relative_to(ROOT)}: {target}: no such heading"
 
 
+def missing_tests(paths: list[Path]) -> Iterator[str]:
+    code = "\n".join(path.read_text() for path in paths if path.suffix in (".rs", ".py"))
+    defined = set(re.findall(r"(?:fn|def) (\w+)\(", code))
+    for page in ISSUE_PAGES:
+        for name in TEST_NAME.findall((ROOT / page).read_text()):
+            if name not in defined:
+                yield f"{page}: {name}: no such test"
+
+
 if __name__ == "__main__":
     paths = [*ROOT.glob("*.md"), *(path for folder in FOLDERS for path in files(ROOT / folder))]
-    sys.exit("\n".join(fault for path in paths for fault in faults(path)) or None)
+    found = [*(fault for path in paths for fault in faults(path)), *missing_tests(paths)]
+    sys.exit("\n".join(found) or None)
