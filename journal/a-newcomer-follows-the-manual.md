@@ -59,3 +59,9 @@ build](a-guided-build.md) takes half an hour.
 
 A static binary was not tried. With musl it would be another build than the one that was measured, and a static glibc still loads
 libraries to look up names. The binary needs glibc 2.34, by its symbols' versions.
+
+The command ran with a plain release build. The package and the tarball, each installed on one of the three machines, ran the demo.
+So did `cargo install --git` from a `file://` URL, built without optimisation to save time.
+
+A trial of keeping this release's data failed at once, because the kept answers held each event's `unsigned.age`, which is new and
+grows. The answers are now written without it.
