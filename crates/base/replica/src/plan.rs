@@ -292,12 +292,15 @@ mod tests {
 
     #[test]
     fn a_full_leader_gives_way_only_to_a_voter_with_room() {
-        let successor = |one, other| {
-            let loads = [load(50, 0.98, 1), load(1, one, 1), load(1, other, 1)];
-            successor_by(&mut Planner::default(), ALL, 0, loads)
-        };
-        let successors = [successor(0.55, 0.4), successor(0.4, 0.55), successor(0.7, 0.7)];
-        assert_eq!(successors, [Some(2), Some(1), None]);
+        // One that is not late gives way only if it has more leads than the others.
+        for leader in [load(50, 0.98, 1), load(15, 0.98, 2)] {
+            let successor = |one, other| {
+                let loads = [leader, load(1, one, 1), load(1, other, 1)];
+                successor_by(&mut Planner::default(), ALL, 0, loads)
+            };
+            let successors = [successor(0.55, 0.4), successor(0.4, 0.55), successor(0.7, 0.7)];
+            assert_eq!(successors, [Some(2), Some(1), None]);
+        }
     }
 
     #[test]

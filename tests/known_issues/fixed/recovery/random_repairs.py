@@ -172,10 +172,14 @@ class Story:
         if code == 0 and "would be refused" in self.advice:
             raise BrokenError("the status said that forcing would be refused, and it was not")
         if code == 0 or "nothing to force" in said:
+            was_starting = code != 0 and "history is lost" not in self.advice and "is starting" in self.advice
             # Nodes that were left behind take turns to set their databases aside.
             for _ in range(PATIENCE_S // HESITATION_S // 3):
                 if not await self.asks_for_forcing():
                     return True
+            if was_starting and "history is lost" in self.advice:
+                # The first advice was about a log that was only slow to start, and had yet to find this out.
+                return await self.follow_status()
             raise BrokenError(f"the status still asks for forcing after: {said}")
         advice = await self.site.must("status")
         if "new epoch" in said or "pause" in said or "run it again" in advice:

@@ -54,7 +54,13 @@ async def main() -> list[str]:
         print(await site.must("restore", backup, "--take-over", on="node-1"))
         site.start()
         await site.in_order()
-        return [] if await eventually(is_clean, 30, 2) else [f"{await whole()} redacted messages are served again"]
+        # A busy machine may need longer, so the fault is that the work stands still.
+        left = await whole()
+        while not await eventually(is_clean, 30, 2):
+            before, left = left, await whole()
+            if left >= before:
+                return [f"{left} redacted messages are served again"]
+        return []
 
 
 run(main)

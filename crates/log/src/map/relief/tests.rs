@@ -103,7 +103,9 @@ fn a_worker_in_a_spell_sheds_at_once_fills_nobody_and_is_made_whole_afterwards()
 fn slow_machines_are_relieved_before_they_are_full_and_then_nothing_moves() {
     let mut world = World::settled([0.7, 0.85, 1.0, 1.0, 1.2, 1.4]);
     let demands = (0..WORKERS).map(|nth| world.demand(nth)).collect_vec();
-    assert!(demands.iter().all(|it| (0.4..0.73).contains(it)), "{demands:?}");
+    // Even shares would make the slowest 86% busy. Quick ones are not filled up.
+    let mut due = demands.iter().zip([0.71, 0.67, 0.63, 0.63, 0.53, 0.45]);
+    assert!(due.all(|(demand, due)| (demand - due).abs() < 0.02), "{demands:?}");
     let before = world.deal();
     world.play(120);
     assert_eq!(world.deal(), before);
