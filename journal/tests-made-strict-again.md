@@ -135,3 +135,20 @@ CI refused `77c87710` for two tests that had passed on a quicker machine. Its re
 | `absence_ends_with_an_invite.py` | A registration in its set-up was refused. Some 45 starts on starved cores did not repeat that, so a passing 503 is inferred | The scripts' client repeats that, as the other suites' clients did already |
 
 On a fresh machine, 0.4.0 and the next release were also compiled while the tests ran. The first is now built before them, and the second gives way to them. What failed is printed last.
+
+## Before 0.6.0
+
+A model that had written none of them read the changes to tests that had been called looser, or had had no second reader.
+
+| Change | Now |
+|---|---|
+| Uneven workers could be 40 to 73% busy, where it had been 50 to 68 | Each worker's figure is pinned within two points. The slowest stays at 71%, since only a worker over 65% loses share. That is the design's cost |
+| A full leader was 50 ms late and not 15, when it had to choose a voter with room | Both are played. At 15 ms it has two leads, since with one it now rightly keeps it |
+| A slow worker holds what it held, where it had held less | Stays. It is an exact comparison for the new rule, by which speed moves no standby |
+| A worker that answers without pause may make a write wait 60 ms, and not 0 | Stays. Its model now does work. `a_stall_leaves_no_wait_behind_on_a_node_with_nothing_to_do` keeps the 0 for the old case |
+| A parked poll takes 760 bytes and not 752 | Stays looser. Presence needs the pointer |
+| `full_archive_never_expires.py` skips two lines of the status | As strict. One line is in every status, and is skipped only while it counts seconds. The other follows from the script's own jumps of the clock. Expiry is judged by the files |
+| `refusals.rs` replaces two scripts that made a real overload | Stricter in what it asserts, and each of three statuses must occur. No test now reaches those two refusals through a real overload |
+| `resumed_worker_sends_redacted_text.py` pauses only while the sender rests | Narrower: a pause between the last check and the write is no longer played, and no program could pass it. A new script holds requests up after their first check |
+| A relay may take 1.1 times the share of the busiest stores, where it was 1.5 times the mean | Looser for that seed, and it adds that every relay takes part. Stores are not divided, so no rule could do better |
+| Two scripts of presence wait for 60 polls, and not for 6 and 8 s | Looser in time. The crate's tests hold the bound on a paused clock |

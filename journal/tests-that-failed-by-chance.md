@@ -39,3 +39,12 @@ For any other request it turned a hiccup into an error, and matrix-js-sdk does n
 The 3 s count from the start of the stall, so in a long outage requests are refused as quickly as before. Relays refuse at once, because their callers have other relays.
 
 The first version let a waiting fence succeed while the feed was still stalled. A log that had come back with an old disk could then have passed it. Now the request waits for the stall to end, and then passes an ordinary fence.
+
+## What a starved machine showed
+
+All 512 other scripts and tests of clients passed on twelve cores that builds kept full, where some took seven times as long as usual. Two failed, and both were the test's fault.
+
+| Script | Why | Now |
+|---|---|---|
+| `restore_cuts_a_running_redact_short.py` | It gave 4,000 redactions 30 s, and they were half done | It fails when 30 s bring no progress, which is the fault that it is about |
+| `random_repairs.py` | The log took over 6 s to start, so its operator forced too early, and was rightly told that there was nothing to force. The log then found its history lost | In just that order of events, the operator follows the new advice |
