@@ -13,25 +13,38 @@ from meeting import Meeting
 
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 SAMPLES_PER_SCRAPE = 5
+TRAFFIC_COLUMNS = {"received": 0, "sent": 8, "packets": 9}  # Of /proc/net/dev.
 
 
 def machine_figures() -> dict[str, float]:
-    """Seconds of CPU, bytes and packets since the machine started."""
+    """Seconds of CPU since the machine started, and its memory."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     idle, stolen = ticks[3] + ticks[4], ticks[7]
-    links = [line.split(":")[1].split() for line in read_lines("/proc/net/dev")[2:]]
     memory = {line.split(":")[0]: int(line.split()[1]) for line in read_lines("/proc/meminfo")}
     return {
         # Counted from idle time, which the kernel measures, where it only samples the rest.
         "idle_s": idle / TICKS_PER_S,
         "stolen_s": stolen / TICKS_PER_S,
         "disk_s": ticks[4] / TICKS_PER_S,  # The part of the idle time in which a task waits for it.
-        # A tunnel's bytes cross two links, so the links are not added up.
-        "received": max(int(link[0]) for link in links),
-        "sent": max(int(link[8]) for link in links),
-        "packets": max(int(link[9]) for link in links),
         "used_mib": (memory["MemTotal"] - memory["MemAvailable"]) >> 10,
     }
+
+
+class Traffic:
+    """A tunnel's traffic crosses two links, so each interval counts only the busiest link."""
+
+    def __init__(self) -> None:
+        self._totals = dict.fromkeys(TRAFFIC_COLUMNS, 0)
+        self._links: dict[str, list[str]] = {}
+
+    def totals(self) -> dict[str, int]:
+        lines = (line.split(":") for line in read_lines("/proc/net/dev")[2:])
+        before, self._links = self._links, {name: counts.split() for name, counts in lines}
+        for what, column in TRAFFIC_COLUMNS.items():
+            both = before.keys() & self._links.keys()
+            grown = (int(self._links[it][column]) - int(before[it][column]) for it in both)
+            self._totals[what] += max(grown, default=0)
+        return self._totals
 
 
 def measure_speed() -> float:
@@ -75,6 +88,7 @@ class Sampler:
         self._meeting, self._pid, self._scrape = meeting, pid, scrape
         self._cpu_by_pid: dict[int, tuple[int, int]] = {}  # Ticks in its code, and in the kernel.
         self._metrics: dict[str, float] = {}
+        self._traffic = Traffic()
         self._ending = threading.Event()
         self._thread = threading.Thread(target=self._run, args=[path])
         self._thread.start()
@@ -110,7 +124,8 @@ class Sampler:
         )
         process = {"process_s": round(code_s + kernel_s, 2), "kernel_s": kernel_s}
         process["process_mib"] = resident
-        return {"at": round(time.monotonic(), 3)} | process | machine_figures()
+        machine = machine_figures() | self._traffic.totals()
+        return {"at": round(time.monotonic(), 3)} | process | machine
 
     def _changed_metrics(self) -> dict[str, float] | None:
         text = self._scrape()
