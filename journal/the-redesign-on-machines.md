@@ -88,3 +88,33 @@ Our first rule went by how long the trouble had lasted. A second reader saw that
 
 **The question.** The run on 1,000 can be paid for once, and a collapse must be mended first. Does the tree of relays now outlast the death of the log's leader, does the restart end, and is the tail at the peak the stores'?
 All three showed only with the whole feed on machines that pay for bytes and peers. So this is the last cluster's size, with 90 stores for 60. It also rehearses a quicker start, and the closing comparison, which no run at full size has reached.
+
+**The collapse is gone, and all 600,400 devices were compared.** This is one run of a plain build of `69be7ac3` with the batched reads of `e13fffe3`, on 3 log nodes, 35 relays, 90 stores, 112 workers and 130 simulators.
+The first simulator had four cores. Each machine timed a fixed piece of work first, and the quickest got the log, the next the relays, and the next the stores. That, the layout and a dozen changes differ from the last run at once, so none has its gain by itself.
+
+| | p50; p99, ms | Slowest write, s | Prompt broke | The last run's p99; Prompt |
+|---|---|---|---|---|
+| Half the peak, 15 s | 67; 113 | 0.3 | 0 | 354; 0 |
+| The peak, 60 s | 79; **224** | 1.7 | 0 | 1,982; 13 |
+| A merge deletes 20,000 members | 105; 1,286 | 3.9 | 3 | 1,917; 29 |
+| 200,000 polls wake | 85; 705 | 6.2 | 22 | 1,663; 55 |
+| The log's leader dies | 94; 1,163 | 5.7 | 32 | Collapsed |
+| A store dies | 87; 778 | 3.3 | 6 | |
+| A relay dies | 84; 586 | 2.4 | 0 | |
+| A tenth of the workers die | 147; 4,424 | 66, which the restart cut | 153 | |
+| Everything restarts, and the 20 s after | The last device polled again after 51 s | 115 | 3,334 | Over 180 s |
+
+Exact, Fresh, Monotonic, Ordered and Private were kept. Prompt broke 3,715 times in all, counting those after the last phase.
+
+- **The relays stayed.** The log's failover made workers fetch 300 bodies a second, and not 90,000. The log's leader sent 21 MB/s, and the fullest relay 22.
+- **The tail was the stores'.** With 90 of them on quicker machines, their longest delay at the peak was 35 ms, and not 900. No lead moved.
+- **From the merge on, the simulators were the limit.** A tenth of them were over 80% busy and several at 100%, with a third stolen, and those were the slowest slices. Their lateness counts against the server. The run on 1,000 has three times as many.
+- **After the restart the stores had room, and the workers and simulators had none.** Most late polls came when the messages that had been held back arrived on top of the peak.
+- **The start is cheap now.** The world took 3 minutes and not 7.5, first syncs 1 and not 2, and the closing comparison 7 s. The program went from machine to machine along a tree, in under half a minute.
+
+**A wrong guess, and a wrong counter.** Packets for a delivery seemed to rise from 2.8 to 3.7 at the merge, and we suspected scattered shards. But each worker's count doubled at its own moment, and its bytes did not change.
+`fleet` took the link with the most packets since the machine started, which was the tunnel's outer one until the inner one overtook it. It now takes the busiest link of each second. So a delivery takes 3.7 packets, and the lower figures of earlier runs on machines may count the tunnel's messages instead.
+
+## On 1,000 machines
+
+**The question.** It is the brief's own: does Halyard keep its promises for all of `workloads/tern.toml`, with its ten minutes of the peak, on 1,000 machines of one core? No smaller cluster has 60 relays, over 200 partitions, or simulators with room to spare.
