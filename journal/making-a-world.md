@@ -87,4 +87,7 @@ With 60 stores and 140 slices, the world took 443 s and the first syncs 110. We 
 **We do not know why that trio did so little.** Its processes used three times the CPU of other stores. A tenth of Tern on one machine, with a trio that shared one core with three busy loops, was made in 32 s and did not collapse.
 We suspect the path for queries that have waited for a disk, which starts only six for each round of a busy node's loop. The change avoids the load, and does not mend that.
 
-The room of 80,000 members has no cost that grows with it, as far as a flat profile shows. Alone it takes 30 s on one machine, which is 0.4 ms for a remote join. These changes were not timed apart, and one machine cannot show their gains.
+The room of 80,000 members has no cost that grows with it, as far as a flat profile shows. Alone it takes 30 s on one machine, which is 0.4 ms for a remote join.
+
+**The next run on machines made the world in 187 s:** 25 for accounts, 153 for rooms, of which the last 36 had only a few stores busy, and 8 to find them. No trio collapsed, and the mean store was about 70% busy. That is one run, with 90 stores and
+not 60, and with beats for the log. The changes were not timed apart. First syncs took 58 s there, in a build that also sends reads in batches.
