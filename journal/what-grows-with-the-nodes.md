@@ -80,6 +80,8 @@ A parent now has three children, and the stores have three relays at the top. Th
 | A relay of workers | 18, to five | 20, to eight |
 | A relay of stores | 12 | 11 |
 
+With 3 log nodes, 35 relays and 112 workers, the next run measured 21 for the log's leader and 20 for a parent, and it did not collapse when the leader died.
+
 Sixty relays are the most that fit in two levels. In a third, a parent's children want nearly all bodies, and it is back at 22 to 26 MB/s.
 
 | Option for the log's leader | Verdict |
