@@ -41,8 +41,6 @@ became of each decision.
 | [Dealing shards by delay](dealing-shards-by-delay.md) | Shards leave a worker that stays late, on a budget | **Replaced** by [the deal in the map](the-deal-in-the-map.md) |
 | [One layout for local clusters](one-layout-for-local-clusters.md) | `serve`, `cluster up` and real clusters share one configuration | Stands |
 | [Watching without shared clocks](watching-without-shared-clocks.md) | Each latency is timed on one node | Stands |
-
-[the exchange]: pushing-bodies-through-one-exchange.md
 | [Dealing by delay, and by time busy](dealing-by-delay-and-time-busy.md) | A worker that is well again gets its shards back | **Replaced** by [the deal in the map](the-deal-in-the-map.md) |
 | [Zones](zones.md) | Groups are spread over zones, in trios, by bytes and load | Stands |
 | [Two releases in one cluster](two-releases-in-one-cluster.md) | Greetings carry the cluster's format, and the founding secret stays as a name | Stands |
@@ -52,6 +50,8 @@ became of each decision.
 | [A dealer that holds back](a-dealer-that-holds-back.md) | No shard moves during a restart, or after a spell that passes | Stands |
 | [Rosters in the log](rosters-in-the-log.md) | A partition with no copy up stops nobody else | Stands |
 | [One balancer, which spares the slow](one-balancer.md) | A worker that is only slow is not marked down | Stands |
+
+[the exchange]: pushing-bodies-through-one-exchange.md
 
 ## Replicas, disks and recovery
 
@@ -209,7 +209,6 @@ became of each decision.
 | [Push](push.md) | A cursor for each pusher, off a message's path | **In part.** It is the path for backlogs. [The usual one](pushing-from-memory.md) reads no store |
 | [Pushing from memory](pushing-from-memory.md) | The worker's cache chooses and counts, one mark stands for many cursors, and queued rows come with the feed | Stands |
 | [An index beside the rows](an-index-beside-the-rows.md) | Each store derives an index for searches, and reads what that lacks from the rows | Stands |
-| [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
 | [Badges, and giving up without a clock](badges-and-giving-up.md) | A pusher keeps each room's share of the badge, and adds up its pauses | Stands |
 | [Delays that end with the overload](delays-that-end-with-the-overload.md) | Short delays in a brief stall, and a cap while devices return | Stands |
 | [Bounding what one account can cost](bounding-one-account.md) | A quota, streamed contents and thinned memberships | Stands |
@@ -248,7 +247,7 @@ became of each decision.
 | [One pool for all tests](one-pool-for-all-tests.md) | Each test books the cores that it used before, and builds take what is left | Stands |
 | [A lived-in workload, zones, and simulators that fail](a-lived-in-workload.md) | Three million rooms, zones that are cut off, and simulators that are late or lost | Stands |
 | [An independent check of 0.4.0](an-independent-check.md) | Records of clients under faults, judged against each promise | Stands |
-| [Checking repairs at random](checking-repairs-at-random.md) | Seeded splits, rollbacks and forcing, on real processes |
+| [Checking repairs at random](checking-repairs-at-random.md) | Seeded splits, rollbacks and forcing, on real processes | Stands |
 | [A newcomer follows the manual](a-newcomer-follows-the-manual.md) | From nothing to three machines, a restore and an upgrade, and one command for the files of a release | Stands |
 | [Where the documents disagreed](where-the-documents-disagreed.md) | Which page was wrong, and where the system falls short |
 

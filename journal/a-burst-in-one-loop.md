@@ -72,3 +72,11 @@ Neither is stored or sent, so forks, restores, upgrades and moves do not bear on
 | Readers, removal | An answer is made from the same rooms by the same code as before |
 | Failures | A user who is dropped wakes their rows, and the next attempt loads them again. A late signal waits that much less |
 | Size | A row takes at most 752 bytes, besides its timer and its last head. An idle connection keeps its user followed for up to 75 s. A user waits for one signal at a time |
+
+## What the parsed lists and subscriptions meet
+
+| It meets | Answer |
+|---|---|
+| Readers | An entry is found by its dialect and its whole text, and holds only what that text means. So sharing it tells no device of another's |
+| Size | 2 MiB for each dialect, once for the usual requests and once for large ones. A text that does not parse is not kept |
+| All others | It is in memory, and depends on no room, account or format |

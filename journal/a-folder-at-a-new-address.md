@@ -32,3 +32,15 @@ The probes that guessed are deleted. Two that prove something stay: a move is re
 **Cost.** Every move of a node that keeps data takes one more command. A move in turn takes one edit of the plan, and no longer two.
 
 **What stays.** A copy at the very addresses of a server that is down has replaced it, as far as anyone can tell.
+
+## What the note meets
+
+It is the file `address` in the data folder, and holds only nodes' addresses and the operator's word. So forks, readers, removal, credentials and moves from Synapse do not apply.
+
+| It meets | Answer |
+|---|---|
+| Retries | The word names one address, and lasts until the node has joined. At the address where the folder last ran, the command writes nothing |
+| Failures | It is replaced by a rename. A damaged one counts as none, so the map stands in for it. A node that cannot write it warns, and goes on |
+| Rehearsals | The word `rehearsal` marks the folder as a copy before the node joins |
+| Size | One address for each node of the plan |
+| Upgrades | A folder of 0.5.0 has none, and gets one once its node runs at its planned address |

@@ -34,6 +34,19 @@ The second needs two refusals with a whole renewal between them, since our clien
 Unset, `offline_access` was tried and given up in silence. Making `true` the default would refuse every login at a provider that does not grant it, which has happened twice.
 So it must be set: a plan or a node's file without it is refused, before anyone is locked out. The fallback and its second trip to the provider are deleted.
 
+## What the remembered refusals meet
+
+| It meets | Answer |
+|---|---|
+| Credentials | They can only end sessions. A token is forgotten once it is renewed, or refused for another reason |
+| Retries | A repeated refusal alone ends nothing, since a whole renewal must lie between two |
+| Failures | They are in one worker's memory. After a restart or a change of worker, an unclear refusal counts later |
+| Rehearsals | The rounds of questions run only while the outlet is open |
+| Size | 10,000 tokens for each provider. At that number all are forgotten |
+| Upgrades | Nothing is stored or sent. A node's file without `offline_access` is refused |
+
+Forks, readers, removal and moves do not apply.
+
 ## Tests
 
 The unit tests of `api/sign-on/src/refusals.rs`, `tests/clients/test_providers.py`, and `removal_without_offline_access_ends_nothing.py`.

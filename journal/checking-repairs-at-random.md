@@ -30,7 +30,7 @@ About 300 seeds ran while the fixes were made, of which the last 46 ran on all o
 | 1 | A refusal that the judge took for needless. Two old copies of a parent had caught up with a newer one, and so passed the split. Only one was still a member, so the judge now allows that |
 
 Seeds 1001 to 1300 then ran on a release build with all those fixes. None lost a row, and 295 passed. In five the judge took a refusal for needless, wrongly. They pass with the mended judge,
-which a second reader has checked. The others were not played again.
+which a second model has read. The others were not played again.
 
 | Seeds | The judge had missed |
 |---|---|

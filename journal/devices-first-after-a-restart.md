@@ -29,12 +29,27 @@ is limited, and pages through the gap. Those reads slow the loads, and meanwhile
 Hardly anything then changes while devices wait, so a device costs its load and little else. A message to devices that cannot poll yet would not have arrived sooner anyway.
 
 The price is that nobody can send in that time, and that typing, receipts and markers are refused. Logins, logouts, keys, state and other servers' transactions are not held.
-The hold needs 256 devices that have a token and wait for a load, within a minute of the worker's start. It goes on only while 32 are served in each 2 s, so the users of a dead partition hold up nobody, and it lasts a minute at most.
+The hold needs 256 devices that have a token and wait for a load, within a minute of the worker's start. It goes on only while 32 are served in each 3 s, so the users of a dead partition hold up nobody, and it lasts a minute at most.
 
 ## What it gained
 
 In one run of `d0aafff0` on a quiet machine, with 10 rooms each, all polled again after 22.5 s. The slowest write took 37 s, since clients that had been refused backed off, and Prompt broke five times, which we have not traced.
 That is not the gain of this change alone: the 102 s above were with 30 rooms, the 90 s on a busy machine, and both with dearer workers.
+
+## What the hold and the batches meet
+
+A returning device's reads go to each partition in batches (`ReadBatch`). Neither a batch nor the hold stores anything. This table is from a reading of the code.
+
+| It meets | The hold on messages | A batch of reads |
+|---|---|---|
+| Forks, readers, removal | It reads no room | Each read keeps its own horizon, and is answered by the same code as a lone one |
+| Credentials | A message's token is checked after its wait | The device's session is checked before its rooms are read |
+| Retries | A 429 comes before any effect. A held request whose client has hung up is dropped | It only reads. A read that nobody waits for any more is left out |
+| Failures | Once under way, it ends when fewer than 32 devices are served in 3 s. A worker that lacks the log or a roster holds for 30 s from its start at most | The error of a call goes to all reads that wait for that partition, and to no others. A token of lost history is answered without batches |
+| Size | A message waits for 20 s at most, and none is held later than a minute after the worker's start | A worker has 1,024 such devices at a time, and one batch of up to 256 reads for each partition. The store begins no further read after 50 ms or 256 KiB. A heavy or larger read goes alone |
+| Upgrades | It needs no format | Before the finalize each read is a call of its own |
+
+Rehearsals and moves do not apply.
 
 ## What a cold start still costs
 

@@ -48,7 +48,7 @@ These are single runs on a machine with a load average above 100. Two workers sh
 
 | Build | Goodput, writes a second | Refusals | Their median and p99, ms |
 |---|---|---|---|
-| Before this round | 2,292 | 3,382 | 483; 1,270 |
+| Before the queue | 2,292 | 3,382 | 483; 1,270 |
 | One line, held at 40 ms | 697 | 54,946 | 43; 528 |
 
 So woken polls now wait in the [worker's loop](../crates/api/server/src/rows.rs), for about 400 ms, and other requests are read ahead of them. The threads' own line stays short for fences, the feed and refusals.

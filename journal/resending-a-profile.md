@@ -20,6 +20,19 @@ An undone kick goes by the stamp alone. It can replace a name for one room if th
 
 An account that goes back can lose an erasure that its rooms keep. That stays: undoing it would show what a user asked to erase.
 
+## What the date meets
+
+It is the value of a row that each changed profile had already.
+
+| It meets | Answer |
+|---|---|
+| Forks | An undone kick goes by the stamp, and does not read the date |
+| Removal | It is only a time. After a loss a deactivated account leaves its rooms, and its profile is not sent |
+| Retries | A change that leaves the profile as it was writes no date |
+| Failures | A restore takes the row back to the restored moment |
+| Size | One row for each account whose profile has changed |
+| Upgrades | It is written from format 7 on |
+
 ## Tests
 
 `undone_kick_misses_a_profile_on_its_way.py`, `forcing_parts_a_room_from_an_account.py` with and without `--log`, and
