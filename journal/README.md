@@ -275,6 +275,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Half the cost](half-the-cost.md) | The goals that are missed, the roofline that is left, and what to build next |
 | [Figures before 0.4.0](figures-before-0.4.0.md) | Those of 0.2.0 and 0.3.0 |
 | [Figures of 0.4.0 and 0.5.0](figures-of-0.4.0-and-0.5.0.md) | With their methods, and the time of each endpoint |
+| [Figures of 0.6.0](figures-of-0.6.0.md) | Every run on one quiet machine, beside its goal |
 | [What each release fixed](what-each-release-fixed.md) | The faults of 0.1.0 to 0.4.0, and what their fixes cost |
 | [Tuned values at format 7](tuned-values-at-format-7.md) | The exact intervals and rarest cases that the design pages leave to the code |
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
