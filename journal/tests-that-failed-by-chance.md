@@ -48,3 +48,10 @@ All 512 other scripts and tests of clients passed on twelve cores that builds ke
 |---|---|---|
 | `restore_cuts_a_running_redact_short.py` | It gave 4,000 redactions 30 s, and they were half done | It fails when 30 s bring no progress, which is the fault that it is about |
 | `random_repairs.py` | The log took over 6 s to start, so its operator forced too early, and was rightly told that there was nothing to force. The log then found its history lost | In just that order of events, the operator follows the new advice |
+
+Two Rust tests failed there too.
+
+| Test | Why | Now |
+|---|---|---|
+| `a_store_with_another_key_than_the_running_nodes_does_not_start` | The store was refused, but had joined the map. By the code, that happens if the running store takes over 0.5 s to say which key it has | A new store waits 3 s for that answer. The test is unchanged |
+| `the_only_copy_survives_a_crash_at_every_step` | The node took longer to restart than `halyard admin split` waits for the log | The test first waits until the log answers |

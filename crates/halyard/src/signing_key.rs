@@ -37,6 +37,8 @@ const ROUNDS: usize = 30;
 const PATIENCE: Duration = Duration::from_millis(500);
 /// On top of that. An anchor takes a handshake from every node, and must not pass for down meanwhile.
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(5);
+/// Nobody waits for a new store, and one that joins with the wrong key must be removed by hand.
+const PATIENCE_BEFORE_JOINING: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -165,7 +167,7 @@ pub async fn require_that_of(
 ) -> Result<()> {
     let ours = identity.key_id().to_string();
     let stores = stores.iter().take(STORES_ASKED_FIRST).map(|(name, at)| (name, at.to_string()));
-    let answers = ask(network, Vec::from_iter(stores), PATIENCE).await;
+    let answers = ask(network, Vec::from_iter(stores), PATIENCE_BEFORE_JOINING).await;
     match answers.iter().any(|(_, signer)| signer.has_started && signer.key != ours) {
         true => Err(refusal(&ours, &answers)),
         false => Ok(()),

@@ -122,7 +122,12 @@ async fn crash_at_every_step(mut site: Site, nodes: &[&str]) -> Result<()> {
         tokio::time::timeout(crate::site::PATIENCE, has_died).await??;
         site.kill(nodes).await?;
         site.start(nodes)?;
-        load.during(split_to(&site, count)).await?;
+        let split_again = async {
+            // On a busy machine a start can take longer than a command waits for the log.
+            site.until("status", "The log is at").await?;
+            split_to(&site, count).await
+        };
+        load.during(split_again).await?;
         assert_whole(&site, &load).await?;
     }
     Ok(())
