@@ -9,14 +9,14 @@ use futures::{Stream, StreamExt};
 use halyard_answer::{Few, Prepared};
 use halyard_cluster::{Batch, Source, Update};
 use halyard_model::{
-    Commit, CommitNo, Frontier, Parcel, ParcelId, PartitionId, Position, Record, Result,
+    Commit, CommitNo, Error, Frontier, Parcel, ParcelId, PartitionId, Position, Record, Result,
 };
 
 use tokio::time::{Instant, sleep};
 
 use super::wake::Waker;
 use crate::{
-    Backend,
+    Backend, Duties,
     cache::{
         directory::Directory,
         pending::{Arrival, News},
@@ -29,6 +29,9 @@ use crate::{
 };
 
 const PARCELS_SOUGHT_EVERY: Duration = Duration::from_millis(5);
+/// A batch that is both older and longer than this is a backlog.
+const BACKLOG_AGE: Duration = Duration::from_secs(3);
+const BACKLOG_RECORDS: usize = 2048;
 
 /// A body, and who is due it.
 struct Wanted {
@@ -62,7 +65,12 @@ impl<B: Backend> Following<B> {
                 {
                     restart(&self.shared, batch.frontier_after.clone());
                 }
-                Update::Batch(batch) => self.take_in(&batch),
+                Update::Batch(batch) => {
+                    if self.is_cheaper_to_copy(&batch) {
+                        forget_users(&self.shared);
+                    }
+                    self.take_in(&batch);
+                }
                 Update::Restart(frontier) => restart(&self.shared, frontier),
             }
             tokio::task::consume_budget().await;
@@ -78,6 +86,17 @@ impl<B: Backend> Following<B> {
         let directory = self.shared.directory.read();
         batch.frontier_after.partitions.len() != directory.routed.partitions.len()
             && !directory.rosters.missing.is_empty()
+    }
+
+    /// Whether this worker has long been away, and others hold all its shards by now. The stores would
+    /// have to rebuild the bodies that it has missed, just when its zone's replicas are catching up.
+    fn is_cheaper_to_copy(&self, batch: &Batch) -> bool {
+        let is_relieved = |Duties { owned, spare, sources }| {
+            owned.is_empty() && spare.iter().all(|shard| sources.contains_key(&shard))
+        };
+        batch.ordered_after.elapsed() > BACKLOG_AGE
+            && batch.records().count() > BACKLOG_RECORDS
+            && self.shared.backend.duties(&batch.frontier_after.map).is_some_and(is_relieved)
     }
 
     fn take_in(self: &Arc<Self>, batch: &Batch) {
@@ -206,6 +225,24 @@ fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
     shared.published.set(frontier);
     shared.backend.run(load::fetch_missing(shared.clone()));
     metrics::counter!("halyard_sync_restarts_total").increment(1);
+}
+
+/// The worker then wants no body, and fills its shards as after a start.
+fn forget_users<B>(shared: &Shared<B>) {
+    let users = Vec::from_iter(shared.directory.read().shards.users().cloned());
+    // The balancer has given up their polls, which would have each of them loaded from the stores.
+    let halt = Halt::Failed(Error::unavailable("this sync node has been away"));
+    users.iter().for_each(|user| user.retire(&shared.directory, halt.clone()));
+    let directory = &mut *shared.directory.write();
+    for room in Vec::from_iter(directory.rooms.iter().cloned()) {
+        directory.drop_if_deserted(&room, u64::MAX);
+    }
+    for (_, shard) in directory.shards.iter_mut() {
+        (shard.is_warm, shard.sources_list) = (false, None);
+    }
+    if !users.is_empty() {
+        tracing::info!("other sync nodes have taken over its shards; copying them anew");
+    }
 }
 
 type Routed = (Vec<(PartitionId, Wanted)>, Vec<(Position, Arc<Room>)>);

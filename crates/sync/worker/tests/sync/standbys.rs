@@ -286,3 +286,63 @@ async fn a_standby_without_room_says_that_it_is_cold() {
     assert!(!world.lock().warm.contains_key("standby"));
     ann.sync(&standby).await;
 }
+
+/// Keeps the feed from all workers for `time`, in which so many messages are sent, and then gives it in one batch.
+async fn miss(world: &World, time: Duration, messages: usize) {
+    world.lock().withheld = Some(Vec::new());
+    (0..messages).for_each(|nth| world.send("3", [message("bob", &nth.to_string())]));
+    let batches = world.lock().withheld.take().into_iter().flatten().map(|update| match update {
+        Update::Batch(batch) => batch,
+        Update::Restart(_) => unreachable!(),
+    });
+    let all = batches.reduce(|mut all, next| {
+        all.runs.extend(next.runs);
+        all.frontier_after = next.frontier_after;
+        all
+    });
+    sleep(time).await;
+    let mut inner = world.lock();
+    (inner.bodies_fetched, inner.users_copied) = (0, 0);
+    inner.reads.clear();
+    inner.announce(Update::Batch(all.unwrap()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_was_long_away_copies_its_users_again_and_fetches_none_of_their_bodies() {
+    let world = lived_in();
+    let [owner, standby] = pair(&world, &["ann"]);
+    let mut ann = Client::new(&world, "ann");
+    ann.sync(&owner).await;
+    sleep(ROUND).await;
+    let given_up = ann.park(&standby).await;
+
+    miss(&world, 4 * SECOND, 2100).await;
+    assert!(matches!(given_up.await.unwrap(), Err(Error::Unavailable(_))));
+    sleep(2 * ROUND).await;
+    assert_eq!(world.lock().bodies_fetched, 2100, "only the owner has fetched them");
+    assert_eq!(world.lock().users_copied, 1);
+    assert_eq!(world.lock().warm["standby"], shards_of(&["ann"]));
+    assert!(!reads(&world).contains(&"Query.LoadAccounts"));
+    assert_eq!(ann.clone().sync(&standby).await, ann.sync(&owner).await);
+
+    kill_owner(&world);
+    world.send("3", [message("bob", "afterwards")]);
+    assert_eq!(bodies(&ann.sync(&standby).await, "3"), ["afterwards"]);
+    assert_eq!(reads(&world), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_keeps_its_users_if_it_has_missed_little_or_has_nobody_to_copy_from() {
+    for (time, messages, has_source) in
+        [(SECOND, 2100, true), (4 * SECOND, 100, true), (4 * SECOND, 2100, false)]
+    {
+        let world = lived_in();
+        let [owner, _standby] = pair(&world, &["ann"]);
+        Client::new(&world, "ann").sync(&owner).await;
+        sleep(ROUND).await;
+        world.lock().duties.get_mut("standby").unwrap().sources.retain(|_, _| has_source);
+        miss(&world, time, messages).await;
+        sleep(ROUND).await;
+        assert_eq!(world.lock().bodies_fetched, 2 * messages);
+    }
+}
