@@ -13,24 +13,29 @@ use tokio::time::Instant;
 const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 64);
 /// The same in an overload.
 const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(200), 16);
+/// A longer line is also full if it would take that time at its recent pace. So is any in an overload.
+const LARGEST_BURST: usize = 256;
 /// The backlog stays short until nothing was refused for this long.
 const SHORT_FOR: Duration = Duration::from_secs(3);
 
 pub struct Line<T> {
     waiting: VecDeque<Waiter<T>>,
     refused_at: Option<Instant>,
+    /// For each command, going by the last that had many before it.
+    pace: Duration,
 }
 
 struct Waiter<T> {
     command: T,
     came: Instant,
+    found_waiting: usize,
     /// Only for one that joined a long line. A few may wait behind a slow command for as long as it takes.
     deadline: Option<Instant>,
 }
 
 impl<T> Default for Line<T> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), refused_at: None }
+        Self { waiting: VecDeque::new(), refused_at: None, pace: Duration::ZERO }
     }
 }
 
@@ -39,24 +44,36 @@ impl<T> Line<T> {
         self.waiting.is_empty()
     }
 
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|at| now < at + SHORT_FOR)
+    }
+
     /// Gives the command back if it is refused. One without a deadline never is.
     pub fn push(&mut self, now: Instant, command: T, deadline: Option<Instant>) -> Result<(), T> {
-        let is_overload = self.refused_at.is_some_and(|at| now < at + SHORT_FOR);
+        let (is_overload, found_waiting) = (self.is_overloaded(now), self.waiting.len());
         let (time, least) = if is_overload { SHORT_BACKLOG } else { USUAL_BACKLOG };
-        let deadline = deadline.filter(|_| self.waiting.len() >= least);
-        if deadline.is_some() && now >= self.waiting[0].came + time {
+        let deadline = deadline.filter(|_| found_waiting >= least);
+        // Commands come in batches, and all of one may find the first of the line still young.
+        let is_too_long = || {
+            (is_overload || found_waiting >= LARGEST_BURST)
+                && self.pace * found_waiting as u32 >= time
+        };
+        if deadline.is_some() && (now >= self.waiting[0].came + time || is_too_long()) {
             self.refused_at = Some(now);
             return Err(command);
         }
-        self.waiting.push_back(Waiter { command, came: now, deadline });
+        self.waiting.push_back(Waiter { command, came: now, found_waiting, deadline });
         Ok(())
     }
 
     /// The next command. Those before it whose deadlines have passed are refused, but never the last of all.
     pub fn pop(&mut self, now: Instant, mut refuse: impl FnMut(T)) -> Option<T> {
         loop {
-            let Waiter { command, deadline, .. } = self.waiting.pop_front()?;
+            let Waiter { command, came, found_waiting, deadline } = self.waiting.pop_front()?;
             if self.is_empty() || deadline.is_none_or(|deadline| now < deadline) {
+                if found_waiting >= SHORT_BACKLOG.1 / 2 {
+                    self.pace = (now - came) / found_waiting as u32;
+                }
                 return Some(command);
             }
             self.refused_at = Some(now);
@@ -105,14 +122,20 @@ mod tests {
     fn three_times_a_rooms_capacity_is_refused_at_once_and_the_room_never_idles() {
         let all = play(30, |ms, _| if ms % COMMAND_MS == 0 { 3 } else { 0 });
         assert_eq!((all.served.len(), slowest(&all.refused, 0)), (3000, 0));
-        assert!(slowest(&all.served, 0) < 4000 && slowest(&all.served, 2000) < 1000);
+        assert!(slowest(&all.served, 0) < 4000 && slowest(&all.served, 2000) < 300);
     }
 
     #[test]
     fn senders_who_keep_hundreds_under_way_are_refused_and_not_queued() {
         let all = play(30, |_, unanswered| usize::from(unanswered < 250));
         assert_eq!(all.served.len(), 3000);
-        assert!(slowest(&all.served, 2000) < 2500 && all.refused.len() > 3000);
+        assert!(slowest(&all.served, 2000) < 300 && all.refused.len() > 3000);
+    }
+
+    #[test]
+    fn a_flood_that_comes_in_batches_is_kept_as_short() {
+        let all = play(30, |ms, _| if ms % 150 == 0 { 200 } else { 0 });
+        assert!(all.served.len() > 2900 && slowest(&all.served, 3000) <= 220);
     }
 
     #[test]

@@ -39,6 +39,8 @@ impl Task {
 pub struct Turns {
     /// An owner is here while it has a turn under way or a task waiting.
     waiting: HashMap<Arc<str>, Line<Task>>,
+    /// Empty lines that have just refused. A flood must not begin anew whenever its line runs out.
+    flooded: HashMap<Arc<str>, Line<Task>>,
     /// Owners with a task waiting and no turn under way.
     ready: VecDeque<Arc<str>>,
     begun: u64,
@@ -59,7 +61,7 @@ impl Turns {
     fn queue(&mut self, task: Task) {
         let line = self.waiting.entry(task.owner.clone()).or_insert_with(|| {
             self.ready.push_back(task.owner.clone());
-            Line::default()
+            self.flooded.remove(&task.owner).unwrap_or_default()
         });
         let deadline = task.caller.deadline();
         line.push(Instant::now(), task, deadline).unwrap_or_else(Task::refuse);
@@ -83,7 +85,11 @@ impl Turns {
 
     pub fn end(&mut self, owner: &Arc<str>) {
         if self.waiting[owner].is_empty() {
-            self.waiting.remove(owner);
+            let now = Instant::now();
+            if let Some(line) = self.waiting.remove(owner).filter(|it| it.is_overloaded(now)) {
+                self.flooded.retain(|_, line| line.is_overloaded(now));
+                self.flooded.insert(owner.clone(), line);
+            }
         } else {
             self.ready.push_back(owner.clone());
         }
