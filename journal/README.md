@@ -17,6 +17,7 @@ became of each decision.
 | [Acknowledgements travel in the feed](acknowledgements-in-the-feed.md) | Every worker hears what to-device messages a store has deleted, and nothing is gathered | Stands |
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
 | [A move has a price](a-move-has-a-price.md) | Shards and leads move only for slowness that lasts, at the pace of their takers, and shards go home | Stands. It misses its goal |
+| [A flooded room, and full machines](floods-and-full-machines.md) | A room's own line refuses by time. Why uneven machines at 80% and the return from an overload miss their goals | Stands |
 | [Patience that adapts](patience-that-adapts.md) | We time elections ourselves, and wait longer while a whole group is slow | Stands |
 | [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, a parent has three children, and starting nodes ask few others | Stands |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
