@@ -17,7 +17,19 @@ A round of the partition's gate waits only for each owner's next command. Twelve
 
 A burst of up to 256 that comes at once is never refused on arrival, and fewer than 64 may wait behind a slow command for as long as it takes.
 
-FLOODTABLE
+These are the record's floods, with 3,000 messages under way while the stores and sync nodes share one core with eight busy loops. Builds in one pair played at the same time on a shared machine.
+Each cell has seeds 1 and 2, and counts refusals among the answers.
+
+| Pair | Build | One room: p99, s | Twelve rooms: median, s | The same: p99, s |
+|---|---|---|---|---|
+| First | Before | 6.8; 11.1 | 2.2; 1.3 | 4.0; 6.3 |
+| First | By age | 5.4; 11.8 | 1.6; 0.5 | 4.3; 6.5 |
+| Second | By age | 8.5; 8.1 | 13.5; 2.9 | 20.0; 6.7 |
+| Second | **By age and pace** | **4.8; 4.0** | 11.8; 2.1 | **17.2; 7.1** |
+
+The last build was also twenty commits newer. **The flood of one room is mended, and that of twelve only in part.** In its worst run, messages waited for 12 s and almost none was refused, so they were not in the rooms' lines.
+Our guess that all of the wait was there had come from reading the code. A worker gives a command up after 10 s, and even refusals took 1 to 3 s. So we infer that much of it is before the starved worker's gate, among connections and requests
+that it has yet to read. Commands that are decided and wait for their followers are bounded only by a count too. Neither was measured, and the known issue stays.
 
 | It meets | Then |
 |---|---|
