@@ -69,7 +69,7 @@ A large cluster now always has beats, and a leader that its own work fills stays
 
 Now a reader whose trial was itself held for 100 ms gives its relay another 300 ms, once for each ask, and one on a spare always goes back. In the seeded simulation, with the leader dying every 3.5 s, 4% of the bodies were fetched before, and under 2% after.
 That simulation has no limit on bytes, so it shows the wandering and not the collapse. **None of these three fixes has run on machines.** The price is 300 ms for a reader whose relay fails together with the log's leader.
-Our first rule went by how long the trouble had lasted. A second reader saw that it took hung relays for a silent log, and so doubled that failover.
+Our first rule went by how long the trouble had lasted. A second model, reading it, saw that it took hung relays for a silent log, and so doubled that failover.
 
 **After a restart of everything, half of the devices polled again within 55 s, and the rest took up to 180.** The cluster was already behind when it restarted. The stores answered 80,000 reads a second, three for each changed room and device, and refused 63,000 more.
 
@@ -78,7 +78,7 @@ Our first rule went by how long the trouble had lasted. A second reader saw that
 | Seen here | So |
 |---|---|
 | Starting the machines took 4 minutes, and copying a program of 175 MB 4 more | Copy it compressed |
-| The world took 7.5 minutes. The forked rooms, one of which has 80,000 members, took five of them. In one sample only three stores were full | That is 125 core-hours on 1,000. Make it before most workers are added |
+| The world took 7.5 minutes. We blamed the forked rooms, but [one trio of stores had collapsed](making-a-world.md) under the imports | That is 125 core-hours on 1,000. Make it before most workers are added |
 | First syncs took 110 s, with the log's leader full and the other machines 40% busy | The beats should shorten that |
 | Parent relays sent 27 MB/s, the log's leader 25 to 30, and a relay with five workers 19 | No more than seven workers for a relay. A parent should have three children, not four. Give the log and the parents the quickest machines |
 | Leads of partitions moved 2.4 times a second at the peak | See whether the stricter rule for handovers ends that |
@@ -117,4 +117,4 @@ Exact, Fresh, Monotonic, Ordered and Private were kept. Prompt broke 3,715 times
 
 ## On 1,000 machines
 
-**The question.** It is the brief's own: does Halyard keep its promises for all of `workloads/tern.toml`, with its ten minutes of the peak, on 1,000 machines of one core? No smaller cluster has 60 relays, over 200 partitions, or simulators with room to spare.
+**The question.** Does Halyard keep its promises for all of `workloads/tern.toml`, with its ten minutes of the peak, on 1,000 machines of one core? No smaller cluster has 60 relays, over 200 partitions, or simulators with room to spare.

@@ -106,6 +106,8 @@ pub struct Clients {
     pub rate_limits: bool,
     pub trusted_proxies: Vec<IpNetwork>,
     pub public_url: Option<WebUrl>,
+    /// Lets the search for people find every account. Off because it shows all names to any user.
+    /// Turn it on if all users are colleagues. See `journal/small-things-for-staff.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub list_everyone: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -114,7 +116,8 @@ pub struct Clients {
     /// which an upgrade must not begin unasked. Turn it on if they may know. See `journal/presence.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub presence: bool,
-    /// Off because it has the server fetch what users name. See `journal/link-previews.md`.
+    /// Shows a title and a picture under links. Off because it has the server fetch what users name.
+    /// Turn it on if sync nodes may reach the web. See `journal/link-previews.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub link_previews: bool,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -146,6 +149,8 @@ impl Clients {
 pub struct Federation {
     pub ca_file: Option<PathBuf>,
     pub notaries: Vec<OwnedServerName>,
+    /// Lets other servers read the room directory. Off because anyone could then list its rooms.
+    /// Turn it on for a public community. See `journal/small-things-for-staff.md`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub share_directory: bool,
     pub peers: BTreeMap<OwnedServerName, String>,
