@@ -13,6 +13,7 @@ became of each decision.
 | [Standbys copy from memory](standbys-copy-from-memory.md) | A standby asks the owner for its users, users without a request doze, and a licence covers only some shards | Stands |
 | [Where a takeover spends its time](where-a-takeover-spends-its-time.md) | The workers' CPU is the largest part, and rosters come from a warm worker | Stands |
 | [A returning worker copies its users again](a-returning-worker-copies-again.md) | After a long pause or cut it forgets its users, and fetches none of the bodies that it missed | Stands |
+| [A crowd's reads in batches](a-crowds-reads-in-batches.md) | Returning devices' reads share one call for each partition, and are not refused | Stands |
 | [Devices first, after a restart](devices-first-after-a-restart.md) | Messages wait while a crowd of returning devices is loaded, and quiet rooms' counts are packed | Stands |
 | [Acknowledgements travel in the feed](acknowledgements-in-the-feed.md) | Every worker hears what to-device messages a store has deleted, and nothing is gathered | Stands |
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
