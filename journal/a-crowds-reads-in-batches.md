@@ -69,5 +69,5 @@ to be some 25 s of the hold and one such pause. Waiting for 20 s was meant to sp
 **On machines, the saved-up messages are now the trouble.** Four devices in five were parked 28 s after the crash. Workers then let their messages through, and for 45 s the stores made 22,000 commits a second, where the peak has 17,000.
 Workers and simulators were about 90% busy, and most late polls fell in that time. So did the last loads. Letting the held messages in at a pace is the next thing to try.
 
-**A device that changes workers waited behind the crowd.** In three of the plays above, 35 to 49 more users were loaded than there were devices. We infer that those had been answered by a stand-in, and then came to their owner, where their load went to the back of the queue.
-One device in fifty is audited, which fits the one late poll, of 5.6 s, but we did not trace that poll. A user whose token is newer than the worker's start is now loaded first. A test shows it, and no play has had it yet.
+**The late poll on one machine is not traced.** It waited for 5.6 s while the last users were being loaded. By the code, a device that a stand-in had answered, and that then came to its owner, had its load put at the back of the queue.
+A user whose token is newer than the worker's start is now loaded first. A test shows that, and none of the plays above had it. It may not be the cause: that play loaded only about five more users than it had devices, and one device in fifty is audited.
