@@ -1,5 +1,9 @@
 //! Assembles the roles into nodes, and nodes into clusters.
 
+// First, since a macro is seen only by what follows it.
+#[macro_use]
+pub mod printing;
+
 pub mod admin;
 mod clocks;
 pub mod config;

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use halyard::{
     admin,
     config::{Config, plan::Plan, secrets},
-    demo, local, node, process,
+    demo, local, node, println, process,
     threads::Threads,
 };
 use halyard_model::Role;

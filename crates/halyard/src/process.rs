@@ -1,6 +1,6 @@
 //! What a Halyard process sets up for itself: logs, limits, file modes and signals.
 
-use std::io::IsTerminal;
+use std::{fmt::Debug, io::IsTerminal};
 
 use anyhow::Result;
 use nix::{
@@ -12,13 +12,13 @@ use nix::{
     unistd::close,
 };
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::EnvFilter;
+use tracing::{Event, Subscriber, field::Field};
+use tracing_subscriber::{EnvFilter, Layer, layer::Context, prelude::*};
 
 /// The libraries are silenced because they log every election, and whole events with content, and a
-/// merge that a stop cuts short as an error. `lsm_tree` also asks at each start for a larger cache
-/// for the Raft log's files, which only a follower that is catching up reads.
-const DEFAULT_LOG_FILTER: &str = "warn,halyard=info,openraft=off,ruma_state_res=off,\
-    lsm_tree::compaction::worker=off,lsm_tree::tree=error";
+/// merge that a stop cuts short as an error.
+const DEFAULT_LOG_FILTER: &str =
+    "warn,halyard=info,openraft=off,ruma_state_res=off,lsm_tree::compaction::worker=off";
 
 /// Each takes eight bytes of the kernel's.
 const FILES_FORESEEN: u64 = 1 << 17;
@@ -34,10 +34,27 @@ pub fn start_logging(format: LogFormat) -> Result<()> {
     let filter = EnvFilter::try_new(format!("{DEFAULT_LOG_FILTER},{extra}"))?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     match format {
-        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logs.json().init(),
+        LogFormat::Text => {
+            logs.with_ansi(std::io::stderr().is_terminal()).finish().with(NoCacheAdvice).init()
+        }
+        LogFormat::Json => logs.json().finish().with(NoCacheAdvice).init(),
     }
     Ok(())
+}
+
+/// `lsm_tree` asks at each start for a larger cache for the Raft log's files, which only a follower that
+/// is catching up reads. The same module warns if it cannot delete old files, so this goes by the text.
+struct NoCacheAdvice;
+
+impl<S: Subscriber> Layer<S> for NoCacheAdvice {
+    fn event_enabled(&self, event: &Event, _: Context<S>) -> bool {
+        let mut is_advice = false;
+        event.record(&mut |field: &Field, value: &dyn Debug| {
+            is_advice |= field.name() == "message"
+                && format!("{value:?}").starts_with("Cache shard capacity is less than");
+        });
+        !is_advice
+    }
 }
 
 /// Each parked poll holds a socket, and the usual soft limit is 1,024.

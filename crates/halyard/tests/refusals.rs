@@ -4,17 +4,20 @@
 //! Each request is tried with the partitions full from its first write on, then from its second, and
 //! so on. That is a failpoint, which is changed from inside a process, so the server runs in this one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Parser;
 use halyard::local::{ServeArgs, serve};
 use halyard_sim::{Device, Homeserver, Launch, Method, Reply, Topology, escape, free_address};
 use serde_json::{Value, json};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
 
 const FULL: &str = "partition.full";
-/// More than either request makes.
+/// More than any request makes.
 const WRITES: u32 = 6;
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -29,16 +32,18 @@ async fn a_status_tells_the_truth_whichever_write_is_refused() -> Result<()> {
     let (mut launch, listen) = (Launch::new("", Topology::Serve), free_address()?);
     launch.flags.push(format!("--peer=push.test=http://{}", free_address()?));
     let server = Homeserver::new(&launch.server_name, &[format!("http://{listen}")])?;
+    let folder = tempfile::tempdir()?;
     let stories = async {
         while !server.is_healthy().await {
             sleep(Duration::from_millis(50)).await;
         }
         let (ann, bob) = (server.register("ann").await?, server.register("bob").await?);
         sweep(&[429, 503, 200], |nth, taken| a_phone_changes_hands(&ann, &bob, nth, taken)).await?;
-        sweep(&[429, 200], |nth, taken| a_public_room_is_made(&server, nth, taken)).await
+        sweep(&[429, 200], |nth, taken| a_public_room_is_made(&server, nth, taken)).await?;
+        make_admin(folder.path(), "ann").await?;
+        sweep(&[503, 200], |nth, taken| an_admin_changes_a_profile(&ann, &bob, nth, taken)).await
     };
     // The first word, `serve`, passes for the program's name.
-    let folder = tempfile::tempdir()?;
     let Serve { args } = Serve::parse_from(launch.arguments(folder.path(), listen));
     tokio::select! {
         ended = serve(args) => ended.and(Err(anyhow!("the server ended"))),
@@ -63,11 +68,15 @@ async fn sweep<Story: Future<Output = Result<u16>>>(
     Ok(())
 }
 
-async fn post_until_full(device: &Device, path: &str, body: &Value, taken: u32) -> Result<Reply> {
+async fn until_full(taken: u32, request: impl Future<Output = Result<Reply>>) -> Result<Reply> {
     fail::cfg(FULL, &format!("{taken}*off->return")).unwrap();
-    let reply = device.request_once(Method::POST, path, Some(body)).await;
+    let reply = request.await;
     fail::remove(FULL);
     reply
+}
+
+async fn post_until_full(device: &Device, path: &str, body: &Value, taken: u32) -> Result<Reply> {
+    until_full(taken, device.request_once(Method::POST, path, Some(body))).await
 }
 
 /// The new owner's pusher is set, and then the old owner's is deleted.
@@ -108,6 +117,34 @@ async fn a_public_room_is_made(server: &Homeserver, nth: u32, taken: u32) -> Res
         assert_eq!(listing["visibility"], "public");
     } else if reply.status == 429 {
         assert_eq!(maker.get("/joined_rooms").await?["joined_rooms"], json!([]));
+    }
+    Ok(reply.status)
+}
+
+async fn make_admin(folder: &Path, name: &str) -> Result<()> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_halyard"));
+    command.arg("admin").arg("--dir").arg(folder).args(["accounts", "make-admin", name]);
+    // It can time out on a busy machine.
+    while !command.status().await?.success() {
+        sleep(Duration::from_secs(1)).await;
+    }
+    Ok(())
+}
+
+/// The name is written, and then the picture.
+async fn an_admin_changes_a_profile(
+    admin: &Device,
+    user: &Device,
+    nth: u32,
+    taken: u32,
+) -> Result<u16> {
+    let path = format!("/_synapse/admin/v2/users/{}", escape(&user.user_id));
+    let body = json!({ "displayname": format!("{nth}"), "avatar_url": format!("mxc://a/{nth}") });
+    let reply = until_full(taken, admin.request_once(Method::PUT, &path, Some(&body))).await?;
+    if reply.status != 503 {
+        let account = admin.get(&path).await?;
+        let is_changed = ["displayname", "avatar_url"].map(|field| account[field] == body[field]);
+        assert_eq!(is_changed, [reply.status == 200; 2], "after {}", reply.status);
     }
     Ok(reply.status)
 }
