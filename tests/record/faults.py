@@ -108,6 +108,23 @@ class Faults:
     async def kill_all(self) -> None:
         await self.hurt(list(self.cluster.nodes.values()), "kill", 1)
 
+    async def crowd(self) -> None:
+        """Everything restarts, and hundreds of old tokens await one sync node, which then holds messages back and reads in batches."""
+        readers, node = self.world.readers, self.pick("sync")
+        for reader in readers:
+            reader.task.cancel()
+        await asyncio.gather(*(reader.advance(0, keeps=True) for reader in readers))
+        await asyncio.sleep(3)
+        self.stage.recorder.note("hurt", nodes=list(self.cluster.nodes), how="kill")
+        self.cluster.kill()
+        # Nobody is served without the stores, so the crowd gathers.
+        stores = [it.name for it in self.cluster.with_role("store")]
+        self.cluster.start(*(name for name in self.cluster.nodes if name not in stores))
+        returns = asyncio.gather(*(reader.replay_at(node.url) for reader in readers * 20))
+        await asyncio.sleep(4)
+        self.cluster.start(*stores)
+        await returns
+
     async def chase(self) -> None:
         """Sync nodes fail one after another, so that standbys are taken while they are cold, or have just taken over."""
         for _ in range(7):

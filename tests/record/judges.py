@@ -10,11 +10,14 @@ from views import judge_views, parse
 TIMED = "calm", "kill_sync", "kill_log_leader", "kill_store_leader", "pause_leader", "kill_relay", "rolling_restart"
 TIMED += "kill_zone", "pause_zone", "cut_zone"
 DEATHS = "kill_log_leader", "kill_store_leader"
+# A sender's check for redactions holds for a second, or for two if it is a repeat. The receiver needs a moment too.
+UNDER_WAY_S = 3
 
 
 def judge(record: Record, is_timed: bool) -> Verdict:
     verdict = Verdict(record)
-    for one in judge_answers, judge_histories, judge_views, judge_logouts, judge_pushes, judge_federation, judge_finding, judge_files:
+    judges = [judge_answers, judge_histories, judge_views, judge_logouts, judge_pushes, judge_federation, judge_redactions]
+    for one in *judges, judge_finding, judge_files, judge_previews:
         one(record, verdict)
     judge_times(record, verdict, is_timed)
     return verdict
@@ -47,6 +50,9 @@ def judge_answers(record: Record, verdict: Verdict) -> None:
 
 
 def judge_histories(record: Record, verdict: Verdict) -> None:
+    floods: dict[str, set[int]] = defaultdict(set)
+    for line in record.by_tag["flood"]:
+        floods[line["n"]].add(line["status"])
     for (era, room), history in record.newest.items():
         places, read_at = record.places[era, room], record.read_at[era, room]
         copies = Counter(it["content"]["n"] for it in history if it["type"] == "m.room.message" and "n" in it["content"])
@@ -59,7 +65,7 @@ def judge_histories(record: Record, verdict: Verdict) -> None:
                 "Once: a message is stored once, and not if it got 429", copies[write.n] <= (write.statuses != {429}), write.first
             )
         for line in (it for it in record.by_tag["flood"] if it["room"] == room and record.survives(it["ended"], era)):
-            allowed = {200: [1], 429: [0]}.get(line["status"], [0, 1])
+            allowed = [1] if 200 in floods[line["n"]] else [0] if floods[line["n"]] == {429} else [0, 1]
             verdict.require("Fair: a flood's message is stored if admitted, and not if refused", copies[line["n"]] in allowed, line, line)
         for line in (it for it in record.by_tag["fork"] if it["room"] == room and it["ended"] < read_at):
             # A 202 says that the events are stored, and will be worked through.
@@ -136,6 +142,24 @@ def judge_federation(record: Record, verdict: Verdict) -> None:
             verdict.require("Federation: each event and to-device message is sent", has_arrived, write.first, write)
 
 
+def judge_redactions(record: Record, verdict: Verdict) -> None:
+    sent = [(line, line) for line in record.by_tag["push"] if line.get("event_id")]
+    sent += [(it, line) for line in record.by_tag["transaction"] for it in line["pdus"]]
+    for event, line in sent:
+        if event["event_id"] in record.redactions:
+            is_late = record.was_redacted(event["event_id"], line["ended"] - UNDER_WAY_S, record.era_at(line["ended"]))
+            verdict.require("Private: no redacted text is pushed or sent", not (is_late and event.get("content")), line, event)
+
+
+def judge_previews(record: Record, verdict: Verdict) -> None:
+    for line in (it for it in record.by_tag["preview"] if it["status"] not in (0, 429, 502, 503)):
+        if line["title"]:
+            verdict.require("Previews: each has its own page's title", line["answer"].get("og:title") == line["title"], line, line)
+        else:
+            is_closed = line["status"] == 403 and not record.by_tag["trespass"]
+            verdict.require("Previews: a closed address is not fetched, even after a redirect", is_closed, line, line)
+
+
 def judge_finding(record: Record, verdict: Verdict) -> None:
     for line in record.answered("search"):
         user, room, target = line["user"], line["room"], line["target"]
@@ -205,6 +229,9 @@ def judge_times(record: Record, verdict: Verdict, is_timed: bool) -> None:
         if flood := sorted(it["ended"] - it["began"] for it in record.by_tag["flood"] if fault["began"] < it["began"] < fault["ended"]):
             median, p99 = flood[len(flood) // 2], flood[len(flood) * 99 // 100]
             verdict.remarks.append(f"{fault['name']}: {len(flood)} flooded messages, answered in {median:.2f} s, and 99% in {p99:.2f} s")
+            refused = (it for it in record.by_tag["flood"] if it["status"] == 429 and fault["began"] < it["began"] < fault["ended"])
+            if times := sorted(it["ended"] - it["began"] for it in refused):
+                verdict.remarks.append(f"{fault['name']}: {len(times)} of them refused, half within {times[len(times) // 2]:.2f} s")
             if is_timed and fault["name"] == "overload":
                 verdict.require("Known issue: a flood of a few rooms waits for over 5 s, where it should get 429", p99 > 5, fault, p99)
             elif is_timed and fault["name"] == "rush":

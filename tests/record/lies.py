@@ -118,6 +118,12 @@ def repeated(tag: str, suits: Callable[[Json], object], record: Record) -> Itera
         yield [(lines[-1], lines[-1] | {"answer": lines[0]["answer"]})]
 
 
+def late_text(record: Record) -> Iterator[list[Edit]]:
+    for line in record.by_tag["push"]:
+        if record.was_redacted(line.get("event_id"), late := line["ended"] + 10, record.era_at(late)):
+            yield [(line, line | {"ended": late + judges.UNDER_WAY_S})]
+
+
 def results(line: Json) -> list[Json]:
     return line["answer"]["search_categories"]["room_events"].get("results", []) if line["status"] == 200 else []
 
@@ -154,6 +160,9 @@ LIES: list[tuple[str, str, Lie]] = [
     ("a mention is not listed", "Notifications", partial(with_fields, "highlights", lambda it: it["listed"], {"listed": []})),
     ("a dehydrated device forgets", "Dehydrated", partial(with_fields, "dehydrated", lambda it: it["events"], {"events": []})),
     ("an address is filled twice", "Media", partial(with_fields, "upload", lambda it: it["status"] == 409, {"status": 200})),
+    ("redacted text is pushed", "Private: no redacted", late_text),
+    ("a preview is empty", "Previews: each", partial(with_fields, "preview", lambda it: it["status"] == 200, {"answer": {}})),
+    ("a closed page is shown", "Previews: a closed", partial(with_fields, "preview", lambda it: it["status"] == 403, {"status": 200})),
     ("presence stays old", "Presence", partial(in_all_syncs, lambda answer: answer.pop("presence", None))),
 ]
 

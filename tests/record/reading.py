@@ -10,7 +10,7 @@ from typing import Any, Self
 
 Json = dict[str, Any]
 # The faults after which no sync node knows who was online.
-BLACKOUTS = "kill_all", "no_disk_went_back", "turn_features_on"
+BLACKOUTS = "kill_all", "crowd", "no_disk_went_back", "turn_features_on"
 
 
 @dataclass

@@ -1,4 +1,4 @@
-"""The cluster in three zones behind HAProxy, and the servers outside it: a homeserver, a push gateway and a mail server."""
+"""The cluster in three zones behind HAProxy, and the servers outside it: a homeserver, a push gateway, a mail server and a web site."""
 
 import asyncio
 import json
@@ -22,6 +22,8 @@ from rigs.launch import Cluster, Process, binary, next_address
 DEPLOY = Path(__file__).parents[2] / "deploy"
 COUNTS = {"log": 3, "store": 4, "relay": 2, "sync": 4}
 GATEWAY = "push.test"
+# The stage's web site has both addresses, and previews may come only from the first.
+OPEN_HOST, CLOSED_HOST = "127.0.0.1", "127.0.0.2"
 
 
 def open_session() -> ClientSession:
@@ -67,7 +69,7 @@ class FarServer(Peer):
         body = await request.json()
         if self.is_down:
             return web.json_response({"errcode": "M_UNKNOWN"}, status=503)
-        events = [{"event_id": pdu.event_id(it, 11), "room_id": it["room_id"]} for it in body.get("pdus", [])]
+        events = [{"event_id": pdu.event_id(it, 11), "room_id": it["room_id"], "content": it["content"]} for it in body.get("pdus", [])]
         self.recorder.note("transaction", id=request.match_info["transaction"], pdus=events, edus=body.get("edus", []))
         return web.json_response({"pdus": {}})
 
@@ -78,6 +80,8 @@ class Stage:
     links: rig.Links
     peer: FarServer
     recorder: Recorder
+    # Of the push gateway and the web site.
+    port: int
     balancer: str = field(default_factory=next_address)
     smtp: str = field(default_factory=next_address)
     # The links in the mails that have come.
@@ -95,6 +99,7 @@ class Stage:
         text += "".join(f'"{name}" = "{url}"\n' for name, url in cluster.peers.items())
         text += f'[clients]\nopen_registration = true\nrate_limits = false\npublic_url = "{self.url}"\n'
         if with_features:
+            text += f'link_previews = true\npreview_allowed_ranges = ["{OPEN_HOST}/32"]\n'
             text += 'presence = true\n[email]\nfrom = "chat@example.org"\nhost = "127.0.0.1"\nsecurity = "none"\n'
             text += f"port = {self.smtp.split(':')[1]}\n"
         cluster.plan(text)
@@ -118,6 +123,13 @@ class Stage:
             return web.json_response({}, status=503)
         self.recorder.note("push", **body["notification"])
         return web.json_response({"rejected": []})
+
+    async def show_page(self, request: web.Request) -> web.Response:
+        if request.transport.get_extra_info("sockname")[0] == CLOSED_HOST:
+            self.recorder.note("trespass", url=str(request.url))
+        if "onward" in request.query:
+            raise web.HTTPFound(request.query["onward"])
+        return web.Response(text=f"<title>{request.match_info['title']}</title>", content_type="text/html")
 
     async def take_mail(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with suppress(OSError, asyncio.IncompleteReadError, asyncio.CancelledError):
@@ -146,11 +158,13 @@ async def staged(folder: Path, recorder: Recorder, previous: str | None) -> Asyn
     (folder / "media/files").mkdir(parents=True)
     async with ClientSession(timeout=ClientTimeout(total=5)) as session:
         peer = FarServer(session, far, cluster.urls[0], cluster.name, 11, recorder=recorder)
-        stage = Stage(cluster, links, peer, recorder, has_features=not previous)
+        stage = Stage(cluster, links, peer, recorder, int(gateway.split(":")[1]), has_features=not previous)
         app = web.Application()
         app.router.add_post("/_matrix/push/v1/notify", stage.take_push)
+        app.router.add_get("/pages/{title}", stage.show_page)
         await (runner := web.AppRunner(app, shutdown_timeout=1)).setup()
-        await web.TCPSite(runner, "127.0.0.1", int(gateway.split(":")[1])).start()
+        for host in OPEN_HOST, CLOSED_HOST:
+            await web.TCPSite(runner, host, stage.port).start()
         with cluster.cleanup:
             try:
                 async with listening(peer), await asyncio.start_server(stage.take_mail, *stage.smtp.split(":")):
