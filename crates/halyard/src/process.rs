@@ -33,6 +33,8 @@ pub fn start_logging(format: LogFormat) -> Result<()> {
     let extra = std::env::var("HALYARD_LOG").unwrap_or_default();
     let filter = EnvFilter::try_new(format!("{DEFAULT_LOG_FILTER},{extra}"))?;
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // It would report a closed standard error to standard error, and so panic.
+    let logs = logs.log_internal_errors(false);
     match format {
         LogFormat::Text => {
             logs.with_ansi(std::io::stderr().is_terminal()).finish().with(NoCacheAdvice).init()
