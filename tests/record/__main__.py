@@ -24,7 +24,7 @@ from stage import Recorder, open_session, staged
 SINGLE = "kill_sync pause_sync cut_sync kill_log_leader kill_store_leader pause_leader kill_relay"
 PLAYS = {
     "nodes": f"calm {SINGLE} rolling_restart kill_zone pause_zone cut_zone",
-    "storms": "chase lag outage drain split old_disk rush overload overload_one_room kill_all crowd chase",
+    "storms": "chase lag outage drain split old_disk rush long_absence overload overload_one_room kill_all crowd chase",
     "recoveries": "no_disk_went_back force chase restore kill_sync split roll_back pause_sync",
     "lies": "calm rush restore kill_sync",
     "upgrade": "upgrade_half chase upgrade_rest kill_zone go_back upgrade_half upgrade_rest finalize turn_features_on chase",
