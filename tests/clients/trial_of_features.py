@@ -1,10 +1,11 @@
-"""Tries search, presence and the small things where they meet removal, faults and restores.
+"""Tries the features of a working day through removals, faults and restores.
 
 CI does not run it, since it takes minutes and waits for timers. The tests share one cluster, and
 run in order: `tests/run clients trial_of_features.py`.
 """
 
 import asyncio
+import gzip
 import json
 import re
 import threading
@@ -12,8 +13,8 @@ import time
 import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from http.server import ThreadingHTTPServer
+from contextlib import ExitStack, suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import pytest
@@ -329,6 +330,73 @@ def test_a_dehydrated_device_and_a_reserved_address_are_their_owners(office: Off
     assert put(ann, b"again") >= 400 and get().status == 404
 
 
+def test_a_preview_stays_within_its_ranges_and_limits(office: Office) -> None:
+    ann, hits = office.register("ann"), []
+
+    class Odd(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            hits.append(self.server)
+            self.send_response(302 if self.path in ("/away", "/circle") else 200)
+            self.send_header(
+                "Location", f"http://127.0.0.2:{port}/" if self.path == "/away" else "/circle"
+            )
+            self.send_header("Content-Type", "text/html")
+            page = f"<title>Odd</title><meta property=og:image content=http://127.0.0.2:{port}/>".encode()
+            if self.path == "/bomb":
+                self.send_header("Content-Encoding", "gzip")
+                page = gzip.compress(page + b"<b>" * 50_000_000, 1)
+            self.end_headers()
+            with suppress(OSError):
+                self.wfile.write(page)
+                while self.path == "/slow":
+                    self.wfile.write(b" ")
+                    time.sleep(0.5)
+
+    with (
+        ThreadingHTTPServer(("127.0.0.1", 0), Odd) as allowed,
+        ThreadingHTTPServer(("127.0.0.2", 0), Odd) as closed,
+    ):
+        for server in allowed, closed:
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        port, base = closed.server_port, f"http://127.0.0.1:{allowed.server_port}"
+        preview = lambda url: office.app_calls(ann, "getUrlPreview", url, 0)
+        for host in "127.0.0.2", "2130706434", "0x7f.2", "[::ffff:127.0.0.2]":
+            assert preview(f"http://{host}:{port}/")["status"] == 403, host
+        assert [preview(f"{base}/{it}")["status"] for it in ("away", "circle", "x" * 5000)] == [
+            403,
+            502,
+            400,
+        ]
+        for page in preview(f"{base}/"), preview(f"{base}/bomb"):
+            assert page["og:title"] == "Odd" and "og:image" not in page
+        began = time.monotonic()
+        assert preview(f"{base}/slow")["status"] in (200, 502) and time.monotonic() - began < 15
+        assert closed not in hits
+        allowed.shutdown()
+        closed.shutdown()
+
+
+def press(url: str, link: str, password: str) -> int:
+    fields = {"link": link.split("?link=")[1], "act": "password", "password": password}
+    return POOL.request(
+        "POST", f"{url}/_matrix/sign-on/mail", fields=fields, encode_multipart=False
+    ).status
+
+
+def test_of_resets_that_race_at_three_nodes_one_wins(office: Office) -> None:
+    ann, address = office.register_with_address("ann")
+    links = [office.ask_for_reset(address) for _ in range(2)]
+    passwords = [f"new password {nth}" for nth in range(6)]
+    with ThreadPoolExecutor(6) as pool:
+        codes = list(pool.map(press, [it.url for it in office.nodes] * 2, links * 3, passwords))
+    assert sorted(codes) == [200] + [403] * 5
+    winner = codes.index(200)
+    assert office.log_in(address, passwords[winner])["user_id"] == ann.id
+    assert office.app_calls(ann, "whoami")["status"] == 401
+    again = [press(office.url, it, passwords[winner]) for it in links]
+    assert again == [200 if nth == winner % 2 else 403 for nth in range(2)]
+
+
 def test_a_forced_recovery_and_a_rehearsed_restore(office: Office) -> None:
     ann, bob, secret = office.newcomer("ann"), office.newcomer("bob"), word()
     room, look = share(ann, bob), watcher(bob)
@@ -340,6 +408,7 @@ def test_a_forced_recovery_and_a_rehearsed_restore(office: Office) -> None:
     )
     eventually("Ann is online", is_online)
 
+    link = office.ask_for_reset(office.register_with_address("cal")[1])
     first, *others = office.nodes
     for node in others:
         node.kill()
@@ -357,6 +426,7 @@ def test_a_forced_recovery_and_a_rehearsed_restore(office: Office) -> None:
     for node in first, others[0]:
         node.process.wait_until(node.is_healthy)
     say(ann, room, f"{secret} forced")
+    assert press(first.url, link, "a new password") in (400, 403)
     assert office.found(bob, secret) == office.notified(bob) and len(office.notified(bob)) == 3
     # It sets its data aside, and exits.
     others[1].start().wait()
