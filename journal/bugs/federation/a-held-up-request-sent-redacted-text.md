@@ -30,6 +30,8 @@ This replaces the courier's rule of one second reading.
 
 `reqwest` cannot repeat such a body by itself when HTTP/2 refuses a stream, so that now costs the sender's own retry.
 
+The courier's second check first compared the rendered bytes. A model-run reading found that a sticky event's bytes change with the clock, so a bridge behind slow connections got nothing. It now compares the items.
+
 ## What is left
 
 A process can be stopped between the body's look at the clock and the write, and bytes in a socket cannot be recalled. That is listed among the inherent limits. The script
@@ -39,4 +41,4 @@ A partition that does not answer within a second is still passed over. The sende
 
 ## Test
 
-`fixed/bridges/slow_handshake_sends_redacted_text.py`, also with `--deny`, and the tests in `crates/federation/peers/src/clearance.rs`.
+`fixed/bridges/slow_handshake_sends_redacted_text.py`, also with `--deny` and `--sticky`, and the tests in `crates/federation/peers/src/clearance.rs`.

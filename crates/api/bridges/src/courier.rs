@@ -33,7 +33,7 @@ use halyard_peers::Clearance;
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
-        BeginTransaction, BeginTransactionAt, BridgeNo, Home, REGISTRY, ReadTransaction,
+        BeginTransaction, BeginTransactionAt, BridgeNo, Home, Queued, REGISTRY, ReadTransaction,
         ReadTransactionAt, Registration, Transaction,
     },
     tasks::{Slot, TaskId},
@@ -331,13 +331,13 @@ impl Courier<'_> {
         }
     }
 
-    /// Whether it is still to be sent, and with this body.
-    async fn is_unchanged(&self, transaction: &At<Transaction>, json: &[u8]) -> Result<bool> {
+    /// Whether it is still to be sent, and with these items. Their rendering changes with the clock.
+    async fn is_unchanged(&self, transaction: &At<Transaction>, items: &[Queued]) -> Result<bool> {
         let heard_at = self.catch_up().await?;
         self.check_registration().await?;
-        let items = self.gather_again(transaction).await?.items;
+        let now = self.gather_again(transaction).await?.items;
         self.check_newest(transaction, heard_at).await?;
-        Ok(body::render(&items, &transaction.value.typing).as_deref() == Some(json))
+        Ok(now == items)
     }
 
     /// Tries until the bridge has it.
@@ -363,7 +363,7 @@ impl Courier<'_> {
             if !body::fits(json.as_deref()) && items.len() > 1 {
                 return Ok(Delivery::FitsOnlyUntil(body::cut(&items, typing)));
             }
-            let sent = names.into_iter().zip(items).map(|((partition, value), item)| {
+            let sent = names.into_iter().zip(&items).map(|((partition, value), item)| {
                 (partition, At { position: item.cursor.position, value })
             });
             let sent = BTreeMap::from_iter(sent);
@@ -375,7 +375,7 @@ impl Courier<'_> {
             self.check_newest(transaction, checked_at).await?;
             let Some(json) = json else { return taken(had_any) };
             let check =
-                || self.is_unchanged(transaction, &json).map(|it| it.unwrap_or(false)).boxed();
+                || self.is_unchanged(transaction, &items).map(|it| it.unwrap_or(false)).boxed();
             let clearance = Clearance { checked_at, check_again: &check };
             let (path, json) = (&["transactions", &id.to_string()], Some((&*json, clearance)));
             let call = Call { method: Method::PUT, path, query: &[], json, timeout: TAKEN_WITHIN };

@@ -3,8 +3,12 @@
 A server, a push gateway and a bridge are each behind TLS. Ann sends a message, and the handshakes of its three requests are held up.
 She redacts it, or with `--deny` the operator denies the server. When the requests' checks have expired, the handshakes go on.
 None of the three may get the text, or with `--deny` the server may not. The control takes nothing back, and all three must get it.
+
+With `--sticky` every handshake is slow, and nothing is taken back. All three must get a sticky event, although its rendering
+changes with the clock.
 """
 # Also: --deny
+# Also: --sticky
 
 import asyncio
 import os
@@ -24,6 +28,16 @@ DENY = "--deny" in sys.argv
 HANDSHAKE, TEXT = b"\x16\x03", "my password is hunter2"
 
 
+async def pass_slowly(front: Link) -> None:
+    """Lets a handshake through 1.2 s after it came, if one comes."""
+    since = time.monotonic()
+    if await soon(lambda: front.last_held > since, 2):
+        await asyncio.sleep(1.2)
+        front.holds = None
+        await asyncio.sleep(0.05)
+        front.holds = HANDSHAKE
+
+
 async def main() -> list[str]:
     async with sites() as (site,), AsyncExitStack() as stack:
         site.add("node-1")
@@ -36,6 +50,7 @@ async def main() -> list[str]:
             fronts.append(await Link.to(int(secured.address.split(":")[1])))
             stack.push_async_callback(secured.close)
             stack.push_async_callback(fronts[-1].close)
+            stack.callback(setattr, fronts[-1], "holds", None)
             return f"https://{fronts[-1].address}"
 
         server = peer.Peer(site.session, next_address(), site.urls[0], site.name, 11)
@@ -61,6 +76,12 @@ async def main() -> list[str]:
             front.set_cut(True)
             front.set_cut(False)
         began = time.monotonic()
+        if "--sticky" in sys.argv:
+            path = in_room(room, "send/m.room.message/1?org.matrix.msc4354.sticky_duration_ms=600000")
+            await patiently(ann, "PUT", path, {"msgtype": "m.text", "body": TEXT})
+            while len(having(TEXT)) < 3 and time.monotonic() < began + 60:
+                await asyncio.gather(*(pass_slowly(it) for it in fronts))
+            return [f"only {having(TEXT)} got it"] * (len(having(TEXT)) < 3)
         event = await say(ann, room, TEXT)
         assert await soon(lambda: all(it.last_held for it in fronts), 60)
         if DENY and not CONTROL:

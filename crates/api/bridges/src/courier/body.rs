@@ -1,4 +1,4 @@
-//! A transaction as JSON. The same items give the same bytes. No IO happens here.
+//! A transaction as JSON. The same items give the same bytes, but for the time that a sticky event has left. No IO happens here.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
