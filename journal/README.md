@@ -260,6 +260,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 
 | Entry | Holds |
 |---|---|
+| [The features, tried](the-features-tried.md) | For search, email, presence and the rest: which client used each, through which fault, and what was not tried |
 | [A record of standbys](a-record-of-standbys.md) | Each promise, and what clients saw of it through takeovers, splits, recoveries and the upgrade |
 | [The redesign, first timed](the-redesign-first-timed.md) | Lived-in Tern with standbys, at the peak and through the loss of a zone |
 | [What the fixes to 0.5.0 cost](what-the-fixes-to-0.5.0-cost.md) | Three minutes of lived-in Tern, before and after |

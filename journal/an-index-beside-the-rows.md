@@ -68,6 +68,39 @@ For a rarer word in all rooms, over half of the CPU is in three scans of the row
 could be skipped for a room with no commit since its mark. That was not done. A read receipt is such a commit, so it would help the benchmark
 more than a real server, and not every revision is known to rewrite the room's totals.
 
+## Blocks of matches, and Synapse on the same messages
+
+Matches are now described 64 at a time, one column after another, and a match in the room of the one before needs no look-up. The count stays
+exact. The two builds took turns on one set of ten million messages, on four cores at a high priority, with the same 60 terms for each row. These
+are the p99 in ms of each run. The first of the old build's ran apart from the others, while the machine was much busier.
+
+| All 1,000 rooms | Before | After |
+|---|---|---|
+| One of the ten commonest words | 418, 256, 201 | 227, 178, 216 |
+| A rarer word | 172, 84, 62 | 91, 86, 74 |
+
+In 30 rooms the commonest words went from 132, 93 and 82 to 72, 65 and 56. So the gain is small beside the noise, and **the goal of 200 ms is missed
+in two runs of three for the commonest words in 1,000 rooms**, which have up to six million matches. Every other row was under 100 ms. Three more
+runs of the new build had eight cores, while the machine was building a release. They were worse: 413, 520 and 285 ms in that row, and up to 344 in
+others. In 10,000 messages on four such cores, no row was over 70 ms.
+
+A profile of rarer words is nearly all seeks in the rows, for each room's backlog and erased users. Skipping those is still the next thing to try.
+
+Synapse took about 15 events a second here while its rooms were made, so `bench/search.py --database` writes the same messages into its tables. Their
+events have no parents or signatures, which spares it some reading. Both servers counted 923,537 and 6,180,808 matches of the commonest word. Synapse
+1.167.1 ran as one process with PostgreSQL 15 on four cores, with its data in memory. It had 15 searches for each row, and 60 more for each row but
+those of common words. Each cell is the worst p99 of the runs on four cores, in ms:
+
+| Rooms | Common: Halyard | Synapse | Rarer: Halyard | Synapse | Two words: Halyard | Synapse |
+|---|---|---|---|---|---|---|
+| The busiest | 59 | 5,833 | 15 | 689 | 16 | 413 |
+| 30 | 72 | 5,298 | 28 | 922 | 29 | 285 |
+| 30, by rank | 70 | 5,260 | 33 | 948 | 27 | 524 |
+| All 1,000 | 227 | 7,852 | 91 | 356 | 96 | 400 |
+
+That is under half of Synapse's time in every row, also against its better run, which was 292 ms for rarer words in all rooms. Synapse's 60 searches
+ran beside Halyard's, and its 15 while the machine was much busier, so the common words' ratio is flattered.
+
 ## What it meets
 
 | It meets | What it does | Tested by |
@@ -77,7 +110,7 @@ more than a real server, and not every revision is known to rewrite the room's t
 | Removal | Redactions and purges count at once, from the rows. A sweep deletes them within ten minutes, and their segments are written again within four days. Erased and denied senders are left out | A word is sought in the files |
 | Credentials | It makes none. A `next_batch` gives no right | |
 | Retries | It writes nothing for a request | |
-| Failures | The index has an epoch, an era and a position, as a token does, and is deleted if the log does not vouch for them. A searched store tells the others to keep one. A partition without a majority is searched if it can be read | A dead store, an old disk, a lost folder, a split and a restore on a cluster. Damage in memory. No forced recovery and no full disk |
+| Failures | The index has an epoch, an era and a position, as a token does, and is deleted if the log does not vouch for them. A searched store tells the others to keep one. A partition without a majority is searched if it can be read | A dead store, an old disk, a lost folder, a split and a restore on a cluster. Damage in memory. A forced recovery in a trial. No full disk |
 | Rehearsals | The index reaches nothing outside. A result's context may fetch history, as `/context` does | |
 | Size | The term, the page, the backlog and the matches are bounded. A search's cost grows with its matches in the user's rooms. A note stays for good, and is far smaller than what a purged message leaves | |
 | Upgrades | 404 until the finalize, since earlier formats write no notes | |

@@ -118,6 +118,18 @@ device repeats itself, so polls cause no more gossip than before.
 | Before, a release build | 1.5 | 2.9 | 12.6 | 14.7 | 16,075 |
 | After, a debug build | 1.3 | 2.7 | 2.9 | 4.4 | 16,780 |
 
+A twelfth of lived-in Tern was then played again on ten cores, in the order on, off, on. A fourth play lost its folder, and gave nothing.
+
+| | On | Off | On |
+|---|---|---|---|
+| Half the peak, the first 15 s: cores in all, and on workers | 2.90, 1.54 | 3.23, 1.52 | 2.73, 1.52 |
+| The peak, 40 s: the same | 3.01, 1.92 | 3.12, 1.87 | 3.10, 1.93 |
+| Largest worker at the peak, MiB | 555 | 510 | 554 |
+| A change is shown: p99 and slowest, s | 3.1, 4.5 | | 3.1, 4.5 |
+
+So workers took 3% more, which is within the tenth. But the machine was busier during the play without presence, as its stores' CPU shows. Both plays
+with presence counted 37 users who were shown offline. The forked rooms change 20 memberships, which would explain that. It was not traced.
+
 ## Whom a device no longer sees
 
 Those who stayed in a room were told that its leaver was offline, but the leaver was told nothing. And that notice was kept for ten minutes, only at
