@@ -283,8 +283,8 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [What each release fixed](what-each-release-fixed.md) | The faults of 0.1.0 to 0.4.0, and what their fixes cost |
 | [Tuned values at format 7](tuned-values-at-format-7.md) | The exact intervals and rarest cases that the design pages leave to the code |
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
-| [The redesign on machines](the-redesign-on-machines.md) | Standbys, the queue and the planner on small machines |
-| [Where the time goes at full size](where-the-time-goes.md) | Each phase of Tern on 360 machines, beside its limit |
+| [The redesign on machines](the-redesign-on-machines.md) | Standbys, the queue and the planner on 30, 360, 370 and 1,000 small machines |
+| [Where the time goes at full size](where-the-time-goes.md) | Each phase of Tern on 1,000 machines and on 360, beside its limit, and what stands in the way |
 
 ## Bugs
 

@@ -117,4 +117,52 @@ Exact, Fresh, Monotonic, Ordered and Private were kept. Prompt broke 3,715 times
 
 ## On 1,000 machines
 
-**The question.** Does Halyard keep its promises for all of `workloads/tern.toml`, with its ten minutes of the peak, on 1,000 machines of one core? No smaller cluster has 60 relays, over 200 partitions, or simulators with room to spare.
+**The question.** Does Halyard keep its promises for all of `workloads/tern.toml` on 1,000 machines of one core? No smaller cluster has 60 relays, over 200 partitions, or simulators with room to spare.
+
+**It ran to its end, all 600,400 devices were compared, and every promise but Prompt was kept. Prompt broke 216 times, and the peak's p99 was 1,147 ms against a goal of 250.**
+This is one run of a plain build of `43cc795b`, on 3 log nodes, 60 relays, 216 stores, 288 workers and 433 simulators, placed as above. The peak lasted six minutes and not ten, so that a slow start could not cost the verdict.
+We read every node's metrics once during the peak, and sampled two log nodes with `perf` for 25 s each. The 567 nodes were healthy 19 s after they started at once.
+
+| | p50; p99, ms | Slowest write, s | Prompt broke |
+|---|---|---|---|
+| Half the peak, 15 s | 99; 285 | 0.7 | 0 |
+| The peak, 360 s | 91; **1,147** | 4.9 | 0 |
+| A merge deletes 20,000 members | 84; 745 | 1.5 | 0 |
+| 200,000 polls wake | 74; 313 | 0.7 | 0 |
+| The log's leader dies | 281; 6,783 | 18.6 | 0 |
+| A store dies | 109; 4,653 | 16.7 | 4 |
+| A relay dies | 73; 176 | 0.6 | 0 |
+| A tenth of the workers die | 92; 623 | 3.2 | 5 |
+| Everything restarts, and the 20 s after | Half polled again after 31 s, and the last after 109 | 156 | 199 |
+
+The other eight late polls came after the last phase.
+
+### The miss at the peak is the log's leader
+
+- The mean latency was over 250 ms in 39 of the peak's 360 seconds. **29 of those lie within seven seconds before, or three after, a moment at which a full leader lost the lead.** There were six such moments. We did not trace the other ten seconds.
+- A leader took 35 to 44% of its core, against 27% with 240 nodes. With its tunnel, its machine was mostly 70 to 90% busy, although the log had the three quickest of all machines. When its host took 15 to 25% besides, nothing was left, and its line grew to about 90 ms.
+- Each time it handed over. **But the lead went back to the first log node five times**, after 10 to 70 s, and that node had five of the six spells.
+- A flat profile of a leader, of about 600 samples, has no hot spot. Allocating, copying and comparing take over a fifth, and no function of ours 2%.
+- While the third log node led and nothing else went wrong, which is the phase in which a relay died, the p99 was 176 ms. That is 15 s, so it hints at what the other machines could do and proves nothing.
+
+### The death of the log's leader cost 0.4 s, and its aftermath 15
+
+The third log node led 0.4 s after the kill, and the next five seconds were normal. Then the lead was handed back to the first node, which was full at once. It passed the lead to the node that had just restarted, and that one back to the third.
+Writes took seconds from then until 15 s later, which covers the store's death. Workers fetched 81,000 bodies a second meanwhile, and 33,000 to 40,000 around two of the peak's handovers, so readers still move when a leader is slow and not silent.
+Unlike on 360 machines, they all came back.
+
+### The restart is slower than on 370
+
+Devices were back after 109 s and not 51, with the stores' usual machine half idle on average. A worker has a 2.6 times smaller share of the devices here, and 2.4 times as many partitions to ask, so we infer that few of its reads share a batch.
+When the held messages came, workers and stores were 85 to 100% busy, the stores' top relays were seconds late, and workers' calls failed 200,000 times a second. We did not trace which of those came first.
+
+### What we would do next
+
+| | Why |
+|---|---|
+| Let the log's lead stay where it is, unless that node is slow | Returning it gains nothing, since a log node has no other work to even out. It caused the 15 s above |
+| Feed fewer relays from the leader, or feed them from its followers | The leader sends 21 MB/s to seventeen peers, its tunnel takes about as much as our process, and the followers are 85% idle |
+| Release held messages at a pace, after a restart | Most late polls of both runs came then |
+| Use fewer machines | 567 nodes took 101 cores for the traffic that 240 carried on 56, and were slower. A machine pays for each peer and beat, whatever its share of the work |
+
+None of these is built. The wrong guess was ours: we had reckoned the leader's bytes, which held, and not its CPU. We also took 27 MB/s for every machine's limit, but the quickest sent 72 during the import.
