@@ -262,6 +262,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 |---|---|
 | [The features, tried](the-features-tried.md) | For search, email, presence and the rest: which client used each, through which fault, and what was not tried |
 | [A record of standbys](a-record-of-standbys.md) | Each promise, and what clients saw of it through takeovers, splits, recoveries and the upgrade |
+| [The last record of 0.6.0](the-last-record-of-0.6.0.md) | The same on the release's build, with every run, and what reading found |
 | [The redesign, first timed](the-redesign-first-timed.md) | Lived-in Tern with standbys, at the peak and through the loss of a zone |
 | [What the fixes to 0.5.0 cost](what-the-fixes-to-0.5.0-cost.md) | Three minutes of lived-in Tern, before and after |
 | [Where streamed and whole answers differ](streamed-and-whole-answers.md) | Three differences, of which none loses a change |
