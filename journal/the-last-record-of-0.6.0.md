@@ -22,7 +22,7 @@ The first record's list was compared with today's manual. The recorder gained th
 
 ## Every run
 
-All ran one at a time with `--timed`, on 8 of 32 cores at the usual priority. For all but the first, CI was running on the same machine. Together they
+All ran one at a time with `--timed`, on 8 of 32 cores at the usual priority, while CI ran on the same machine. Together they
 recorded 807,000 requests. The upgrade began from the real 0.5.0, `05357ff1`.
 
 | Play | Seed | Verdict |
