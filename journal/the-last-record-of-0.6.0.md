@@ -37,8 +37,7 @@ recorded 807,000 requests. The upgrade began from the real 0.5.0, `05357ff1`.
 **The missed lie** empties the first search that found something. That search was in the room where users come and go, and there the judge required
 only that nothing hidden is found. Told on each of the 63 such searches in turn, the lie was caught for all 48 in other rooms, and for none of the 15 in that
 room. So the fault is the judge's, and shows by chance in about one play in four. A stricter judge also demands the message if its reader has stayed in the room
-since it was sent. It held for all 505 searches that it applies to in the five records that were kept, and caught the lie in each. The release was frozen by then, so it
-has the looser judge.
+since it was sent. It held for all 505 searches that it applies to in the five records that were kept, and caught the lie in each. It is the judge now.
 
 ## The verdicts
 

@@ -128,6 +128,10 @@ def results(line: Json) -> list[Json]:
     return line["answer"]["search_categories"]["room_events"].get("results", []) if line["status"] == 200 else []
 
 
+def missed_message(record: Record) -> Iterator[list[Edit]]:
+    return with_fields("search", lambda it: results(it) and record.must_find(it), NOTHING_FOUND, record)
+
+
 def is_late_probe(line: Json) -> bool:
     return line["status"] == 401 and "z" in line["request"][1].rsplit("/", 1)[1] and line["request"][0] == "PUT"
 
@@ -156,7 +160,7 @@ LIES: list[tuple[str, str, Lie]] = [
     ("a write gets 500", "Recovers", partial(with_fields, "write", lambda it: it["status"] == 0, {"status": 500})),
     ("pushes are lost", "Push: each", partial(without, "push", lambda it: it.get("event_id"))),
     ("transactions are lost", "Federation: each", partial(without, "transaction", lambda it: it["pdus"])),
-    ("a search misses a message", "Search: an acknowledged", partial(with_fields, "search", results, NOTHING_FOUND)),
+    ("a search misses a message", "Search: an acknowledged", missed_message),
     ("a mention is not listed", "Notifications", partial(with_fields, "highlights", lambda it: it["listed"], {"listed": []})),
     ("a dehydrated device forgets", "Dehydrated", partial(with_fields, "dehydrated", lambda it: it["events"], {"events": []})),
     ("an address is filled twice", "Media", partial(with_fields, "upload", lambda it: it["status"] == 409, {"status": 200})),
