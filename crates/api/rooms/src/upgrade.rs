@@ -423,34 +423,57 @@ pub async fn move_addresses(
 }
 
 /// Passes over the partitions that are down. Returns whether there was none.
+///
+/// A move, also that of an attempt which was given up, may land after its target has been replaced and
+/// looked through. So this goes on through each later room that has been replaced.
 async fn move_reachable_addresses(
     services: &Services,
     old: &RoomId,
     new: &RoomId,
     user: &UserId,
 ) -> Result<bool> {
+    let mut are_all_up = move_aliases(services, old, new, user, false).await?;
+    move_listings(services, old, new).await?;
+    let mut room = new.to_owned();
+    for _ in 0..MOST_SUCCESSORS {
+        let frontier = services.feed.fresh().await?;
+        let Some((next, user)) = upgraded_to(services, &frontier, &room).await? else { break };
+        are_all_up &= move_aliases(services, &room, &next, &user, true).await?;
+        room = next;
+    }
+    Ok(are_all_up)
+}
+
+/// Returns whether every partition was up.
+async fn move_aliases(
+    services: &Services,
+    old: &RoomId,
+    new: &RoomId,
+    user: &UserId,
+    is_of_later_upgrade: bool,
+) -> Result<bool> {
     let (cluster, frontier) = (&services.cluster, &services.feed.current());
-    let move_aliases = |id| async move {
+    let of_partition = |id| async move {
         for alias in cluster.read_partition(frontier, id, ListAliases { room: old.into() }).await? {
             let (room, creator) = newest_successor(services, new, user).await?;
             let replaces = Some(old.into());
             match cluster.write(CreateAlias { alias, room, creator, replaces }).await {
                 // Another request has moved it.
                 Err(Error::Refused { status: 409, .. }) => {}
+                // Whoever has put it there since is to see to it.
+                Err(error) if is_of_later_upgrade && Disorder::of(&error).is_some() => {}
                 moved => moved?,
             }
         }
         Ok(())
     };
-    let each = frontier.map.partition_ids().map(|id| cluster.unless_down(id, move_aliases(id)));
+    let each = frontier.map.partition_ids().map(|id| cluster.unless_down(id, of_partition(id)));
     let outcomes = futures::future::join_all(Vec::from_iter(each)).await;
     let are_all_up = outcomes.iter().all(Option::is_some);
-    outcomes.into_iter().flatten().collect::<Result<()>>()?;
-    move_listings(services, old, new).await.and(Ok(are_all_up))
+    outcomes.into_iter().flatten().collect::<Result<()>>().and(Ok(are_all_up))
 }
 
-/// Where later upgrades have moved the aliases of `room`, and in whose name. One that is still on its
-/// way to `room` would be left there.
+/// Where later upgrades have moved the aliases of `room`, and in whose name.
 async fn newest_successor(
     services: &Services,
     room: &RoomId,
@@ -459,21 +482,27 @@ async fn newest_successor(
     let mut newest = (room.to_owned(), user.to_owned());
     for _ in 0..MOST_SUCCESSORS {
         let frontier = services.feed.fresh().await?;
-        let state = read_key(services, &frontier, &newest.0, TOMBSTONE).await?;
-        let named = serde_json::from_value::<OwnedRoomId>(
-            content(&state, TOMBSTONE)["replacement_room"].take(),
-        );
-        let Some((next, tombstone)) = named.ok().zip(find(&state, TOMBSTONE)) else { break };
-        let is_upgrade = services.is_local(&tombstone.sender)
-            && read_content(services, &next, CREATE).await?["predecessor"]["room_id"]
-                == newest.0.as_str()
-            && stamped(None, moderates(services, &tombstone.sender, &next)).await?;
-        if !is_upgrade {
-            break;
-        }
-        newest = (next, tombstone.sender.clone());
+        let Some(next) = upgraded_to(services, &frontier, &newest.0).await? else { break };
+        newest = next;
     }
     Ok(newest)
+}
+
+/// The room with which a local user has replaced `room`, and that user.
+async fn upgraded_to(
+    services: &Services,
+    frontier: &Frontier,
+    room: &RoomId,
+) -> Result<Option<(OwnedRoomId, OwnedUserId)>> {
+    let state = read_key(services, frontier, room, TOMBSTONE).await?;
+    let named = serde_json::from_value::<OwnedRoomId>(
+        content(&state, TOMBSTONE)["replacement_room"].take(),
+    );
+    let Some((next, tombstone)) = named.ok().zip(find(&state, TOMBSTONE)) else { return Ok(None) };
+    let is_upgrade = services.is_local(&tombstone.sender)
+        && read_content(services, &next, CREATE).await?["predecessor"]["room_id"] == room.as_str()
+        && stamped(None, moderates(services, &tombstone.sender, &next)).await?;
+    Ok(is_upgrade.then(|| (next, tombstone.sender.clone())))
 }
 
 fn find<'a>(state: &'a [Arc<Event>], kind: &str) -> Option<&'a Arc<Event>> {

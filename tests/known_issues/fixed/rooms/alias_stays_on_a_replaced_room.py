@@ -4,8 +4,15 @@
 2. The room is upgraded, and then its successor, and so on, three times. Each gets 200.
 3. The stores return. Each alias must come to name the last room.
 
-With `--control` no store is killed.
+With `--control` no store is killed. With `--pause` the two are paused, and the last upgrade comes a little later. Then a move to the
+room before it is likely to be under way, and to land when the stores resume.
 """
+
+# Timed: --pause
+
+import asyncio
+import signal
+import sys
 
 from cases import CONTROL, verdict
 from forkcheck.common import escape
@@ -19,9 +26,15 @@ async def main() -> tuple[bool, str]:
         rooms, aliases = [await stage.room(ann)], [escape(stage.name("#a{}:tern.test", doomed=True)) for _ in range(6)]
         for alias in aliases:
             await ann.must("PUT", f"/directory/room/{alias}", {"room_id": rooms[0]})
-        await stage.strike(0 if CONTROL else 2)
-        for _ in range(3):
+        paused = [it.process for it in stage.trio[:2] if "--pause" in sys.argv and not CONTROL]
+        for process in paused:
+            process.send_signal(signal.SIGSTOP)
+        await stage.strike(0 if CONTROL or paused else 2)
+        for delay in 0, 0, 0.2 * bool(paused):
+            await asyncio.sleep(delay)
             rooms.append((await ann.must("POST", f"/rooms/{escape(rooms[-1])}/upgrade", {"new_version": "11"}))["replacement_room"])
+        for process in paused:
+            process.send_signal(signal.SIGCONT)
         await stage.heal()
 
         async def named() -> list[int]:
