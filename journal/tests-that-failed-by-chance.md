@@ -55,3 +55,8 @@ Two Rust tests failed there too.
 |---|---|---|
 | `a_store_with_another_key_than_the_running_nodes_does_not_start` | The store was refused, but had joined the map. By the code, that happens if the running store takes over 0.5 s to say which key it has | A new store waits 3 s for that answer. The test is unchanged |
 | `the_only_copy_survives_a_crash_at_every_step` | The node took longer to restart than `halyard admin split` waits for the log | The test first waits until the log answers |
+
+## A stop is not instant
+
+`pledge_vouches_for_an_old_log.py` once could not tell, because a log node took a pledge after it had been sent SIGSTOP. On a busy machine, a process's other threads run on until one of them handles the signal.
+The launcher's processes now return from that signal only when the kernel reports them stopped, which covers every script that sends it through them. No assertion changed.

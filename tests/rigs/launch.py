@@ -72,6 +72,13 @@ class Process(subprocess.Popen):
         cleanup.callback(self.wait)
         cleanup.callback(self.terminate)
 
+    def send_signal(self, sig: int) -> None:
+        """After SIGSTOP, waits for every thread to stop. On a busy machine some run on a while."""
+        super().send_signal(sig)
+        if sig == signal.SIGSTOP and self.returncode is None:
+            with contextlib.suppress(ChildProcessError):
+                os.waitid(os.P_PID, self.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
     def wait_until(self, is_up: Callable[[], bool]) -> None:
         deadline = time.monotonic() + PATIENCE_S
         while not is_up():
