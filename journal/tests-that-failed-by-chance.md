@@ -42,7 +42,7 @@ The first version let a waiting fence succeed while the feed was still stalled. 
 
 ## What a starved machine showed
 
-All 512 other scripts and tests of clients passed on twelve cores that builds kept full, where some took seven times as long as usual. Two failed, and both were the test's fault.
+All other scripts and tests of clients passed on twelve cores that builds kept full, where some took seven times as long as usual. Two failed, and both were the test's fault.
 
 | Script | Why | Now |
 |---|---|---|
@@ -60,3 +60,13 @@ Two Rust tests failed there too.
 
 `pledge_vouches_for_an_old_log.py` once could not tell, because a log node took a pledge after it had been sent SIGSTOP. On a busy machine, a process's other threads run on until one of them handles the signal.
 The launcher's processes now return from that signal only when the kernel reports them stopped, which covers every script that sends it through them. No assertion changed.
+
+## What whole runs then showed
+
+Of four runs of the release, two passed all 3,275 tests. The others failed three different ones.
+
+| Test | Why | Now |
+|---|---|---|
+| `alias_stays_on_a_replaced_room.py` | [A real race](bugs/cluster/an-alias-stayed-on-a-replaced-room.md) in Halyard | Fixed. Forced with `--pause`, it showed in 6 plays of 6 before, and in none of 12 after |
+| `pledge_vouches_for_an_old_log.py` | A node answered after SIGSTOP had been sent to it | The scripts' launcher waits until the process has stopped. The Rust tests' does not |
+| `presence_wakes_those_who_share_a_room_and_is_shown_to_nobody_else` | It expected that a leaver still sees the others as online. That was a bug, and its fix takes effect a moment after the leave | It demands that the leaver comes to see them offline, and hears of no later change |

@@ -85,10 +85,22 @@ async fn presence_wakes_those_who_share_a_room_and_is_shown_to_nobody_else() -> 
     assert_eq!(caras.knows[&ann.user_id], json!(["online", text]));
 
     bob.leave(&room).await?;
-    ann.put(&status(&ann.user_id), json!({ "presence": "offline" })).await?;
-    bobs.poll(0).await?;
+    ann.put(&status(&ann.user_id), json!({ "presence": "unavailable", "status_msg": "later" }))
+        .await?;
     caras.poll(0).await?;
-    assert_eq!([&bobs, &caras].map(|it| &it.knows[&ann.user_id][0]), ["online", "offline"]);
+    assert_eq!(caras.knows[&ann.user_id], json!(["unavailable", "later"]));
+    // Bob hears nothing of that. He is soon told that she is offline, since they share no room.
+    for polls in 0.. {
+        bobs.poll(500).await?;
+        if bobs.knows[&ann.user_id] == json!(["offline", null]) {
+            break;
+        }
+        assert_eq!(bobs.knows[&ann.user_id], json!(["online", text]));
+        assert!(polls < 120, "he is never told");
+    }
+    ann.put(&status(&ann.user_id), json!({ "presence": "offline" })).await?;
+    caras.poll(0).await?;
+    assert_eq!(caras.knows[&ann.user_id][0], "offline");
     // A token with presence is a bound for paging like any other.
     cara.get(&format!("/rooms/{room}/messages?dir=b&from={}", caras.since)).await?;
     Ok(())
