@@ -4,7 +4,7 @@
 //! are for this test alone. To write the archives that a released binary does not have yet:
 //!
 //! ```text
-//! HALYARD_KEEP_DATA=halyard-0.5.0 HALYARD_RELEASE_BEFORE=halyard-0.4.0 cargo test --test old_data keep
+//! HALYARD_KEEP_DATA=halyard-0.6.0 HALYARD_RELEASE_BEFORE=halyard-0.5.0 cargo test --test old_data keep
 //! ```
 
 mod access;
@@ -65,23 +65,30 @@ archives! {
     serve_of_0_3_0: Serve "0.3.0",
     serve_of_0_4_0: Serve "0.4.0",
     serve_of_0_5_0: Serve "0.5.0",
+    serve_of_0_6_0: Serve "0.6.0",
     killed_cluster_of_0_1_0: Cluster "0.1.0",
     killed_cluster_of_0_2_0: Cluster "0.2.0",
     killed_cluster_of_0_3_0: Cluster "0.3.0",
     killed_cluster_of_0_4_0: Cluster "0.4.0",
     killed_cluster_of_0_5_0: Cluster "0.5.0",
+    killed_cluster_of_0_6_0: Cluster "0.6.0",
     backup_of_0_1_0: Backup "0.1.0",
     backup_of_0_2_0: Backup "0.2.0",
     backup_of_0_3_0: Backup "0.3.0",
     backup_of_0_4_0: Backup "0.4.0",
     backup_of_0_5_0: Backup "0.5.0",
+    backup_of_0_6_0: Backup "0.6.0",
     archive_of_0_4_0: Archive "0.4.0",
     archive_of_0_5_0: Archive "0.5.0",
+    archive_of_0_6_0: Archive "0.6.0",
     unfinished_business_of_0_3_0: Unfinished "0.3.0",
     unfinished_business_of_0_4_0: Unfinished "0.4.0",
     unfinished_business_of_0_5_0: Unfinished "0.5.0",
+    unfinished_business_of_0_6_0: Unfinished "0.6.0",
     access_of_0_5_0: Access "0.5.0",
+    access_of_0_6_0: Access "0.6.0",
     unfinalized_cluster_of_0_5_0: Unfinalized "0.5.0",
+    unfinalized_cluster_of_0_6_0: Unfinalized "0.6.0",
 }
 
 #[tokio::test]
@@ -100,8 +107,18 @@ async fn unfinished_business_in_a_backup_of_0_5_0() -> Result<()> {
 }
 
 #[tokio::test]
+async fn unfinished_business_in_a_backup_of_0_6_0() -> Result<()> {
+    finish_business(Kind::Backup, "0.6.0").await
+}
+
+#[tokio::test]
 async fn access_in_a_backup_of_0_5_0() -> Result<()> {
     check_access(Kind::Backup, "0.5.0").await
+}
+
+#[tokio::test]
+async fn access_in_a_backup_of_0_6_0() -> Result<()> {
+    check_access(Kind::Backup, "0.6.0").await
 }
 
 #[tokio::test]
