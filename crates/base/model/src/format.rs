@@ -21,7 +21,7 @@ pub struct Format(pub u32);
 
 impl Format {
     /// The newest that this build knows.
-    pub const NEWEST: Self = Self(7 + cfg!(next_release) as u32);
+    pub const NEWEST: Self = Self(8 + cfg!(next_release) as u32);
     /// The oldest that it can still write, and so share a cluster with.
     pub const OLDEST_WRITTEN: Self = Self(6);
     /// The oldest whose folders and backups it opens.
