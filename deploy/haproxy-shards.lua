@@ -16,6 +16,8 @@ local MOMENT_S, PATIENCE_S = 2, 10
 local LONGEST_RECOVERY_S = 60
 -- A worker is expected for this long after that began, and after each check that it refused.
 local EXPECTED_S = 10
+-- A worker that is told to stop closes its port, and then gives the requests under way 5 s.
+local FINISHING_S = 6
 
 -- By shard: the workers that the deal lists, best first, and what the table says.
 local holders, entries = {}, {}
@@ -24,7 +26,7 @@ local deal, read_at = nil, 0
 -- The names of the workers that are up, in HAProxy's order.
 local up = {}
 -- Each is by worker, and says when it was last seen so.
-local down_at, up_at, well_at, answered_at = {}, {}, {}, {}
+local down_at, up_at, well_at, answered_at, cut_at = {}, {}, {}, {}, {}
 -- By worker, how many it has given to clients.
 local responses = {}
 local recovers_since, were_most_down
@@ -91,6 +93,18 @@ local function judge(name, server, now, patience)
     return true
 end
 
+-- Once for each time that it goes down. If it refuses connections, it has ended them or is finishing them.
+local function cut_requests(name, server, now)
+    local since = up_at[name] or 0
+    if (cut_at[name] or 0) >= since then
+        return
+    end
+    if now >= since + FINISHING_S or not (server:get_stats()["last_chk"] or ""):match("refused") then
+        cut_at[name] = now
+        server:shut_sess()
+    end
+end
+
 local last_down
 
 local function note_who_is_down()
@@ -103,6 +117,7 @@ local function note_who_is_down()
     for name, server in pairs(servers) do
         if not judge(name, server, now, 4 * long_down >= count and PATIENCE_S or 0) then
             down_at[name], down[#down + 1] = now, name
+            cut_requests(name, server, now)
         end
     end
     table.sort(down)

@@ -12,6 +12,7 @@ from types import SimpleNamespace
 import pytest
 
 from rigs.launch import Node, Port, Process, start_planned
+from rigs.proxies import start_nginx
 from servers import AFTER_503, HERE, PATIENCE_S, POOL, Halyard, User, escaped, eventually
 
 GUIDE = (HERE.parents[1] / "docs/calls.md").read_text()
@@ -130,27 +131,12 @@ def test_an_openid_token_names_its_user_and_does_nothing_else(site: Site) -> Non
 
 def test_the_shipped_nginx_lists_the_call_servers(site: Site, tmp_path: Path) -> None:
     front = Port()
-    text = (HERE.parents[1] / "deploy/nginx.conf").read_text()
-    text = re.sub(r"(?m)^ *ssl_.*", "", text).replace("443 ssl", front.address)
-    text = text.replace("127.0.0.1:8008", site.nodes[0].client_listen)
-    text = text.replace("/var/log/nginx", str(tmp_path)).replace("example.org", site.name)
-    kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
-    folders = "".join(f"{kind}_temp_path {tmp_path};" for kind in kinds)
-    (config := tmp_path / "nginx.conf").write_text(
-        f"user root; daemon off; master_process off; pid {tmp_path}/pid; events {{}}"
-        f"http {{ access_log off; {folders}\n{text} }}"
-    )
 
     def known(name: str) -> dict:
         return fetch("GET", f"{front.url}/.well-known/matrix/{name}", headers={"Host": site.name})
 
-    def answers() -> bool:
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", front.number)) == 0
-
     with ExitStack() as running:
-        command = ["nginx", "-e", "stderr", "-c", config]
-        Process(running, command, tmp_path / "nginx.log").wait_until(answers)
+        start_nginx(running, tmp_path, front.address, site.nodes[0].client_listen, site.name)
         assert known("server")["m.server"] == "home.test:443"
         assert known("client")["m.homeserver"] == {"base_url": "https://home.test"}
         [transport] = known("client")["org.matrix.msc4143.rtc_foci"]

@@ -117,10 +117,10 @@ class Play:
                 task.cancel()
 
 
-async def record(folder: Path, names: list[str], seed: int) -> None:
+async def record(folder: Path, names: list[str], seed: int, proxies: list[str]) -> None:
     previous = os.environ["LAST_RELEASE"] if "finalize" in names else None
     with (folder / "record.jsonl").open("w") as file:
-        async with open_session() as session, staged(folder, Recorder(file), previous) as stage:
+        async with open_session() as session, staged(folder, Recorder(file), previous, proxies) as stage:
             load = Load(world := World(stage, Random(seed)))
             await load.populate(session)
             if stage.has_features:
@@ -140,6 +140,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("plays", nargs="*", help=f"{', '.join(PLAYS)}, or faults with commas between them; every play by default")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--proxies", default="haproxy", help="of nginx, haproxy and haproxy-oldest, with a comma between them")
     parser.add_argument("--timed", action="store_true", help="also judge the time bounds, which needs a quiet machine")
     parser.add_argument("--judge", type=Path, metavar="FOLDER", help="only judge the record that a play left there")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if every promise held")
@@ -151,7 +152,7 @@ def main() -> int:
         folder = Path(tempfile.mkdtemp(prefix="record-"))
         print(f"== {play}, seed {options.seed}, in {folder}", flush=True)
         try:
-            asyncio.run(record(folder, PLAYS.get(play, play).replace(",", " ").split(), options.seed))
+            asyncio.run(record(folder, PLAYS.get(play, play).replace(",", " ").split(), options.seed, options.proxies.split(",")))
         except Exception:
             traceback.print_exc()
         if not judge(folder, options.timed, play == "lies"):

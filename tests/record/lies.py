@@ -156,6 +156,11 @@ LIES: list[tuple[str, str, Lie]] = [
     ("an outsider gets a message", "Private: a timeline", leak),
     ("a logged-out token works", "Credentials", partial(with_fields, "visit", is_late_probe, {"status": 200})),
     ("a key is given twice", "Once: a one-time", partial(repeated, "claim", lambda it: "curve" in str(it["answer"]))),
+    (
+        "an abandoned write wins",
+        "Never late: the ack",
+        partial(with_fields, "outcome", lambda it: it["status"] == 200, {"answer": {"n": 0}}),
+    ),
     ("a refused message is stored", "Fair", partial(with_fields, "flood", lambda it: it["status"] == 200, {"status": 429})),
     ("a write gets 500", "Recovers", partial(with_fields, "write", lambda it: it["status"] == 0, {"status": 500})),
     ("pushes are lost", "Push: each", partial(without, "push", lambda it: it.get("event_id"))),

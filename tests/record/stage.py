@@ -1,9 +1,8 @@
-"""The cluster in three zones behind HAProxy, and the servers outside it: a homeserver, a push gateway, a mail server and a web site."""
+"""The cluster in three zones behind its proxies, and the servers outside it: a homeserver, a push gateway, a mail server and a web site."""
 
 import asyncio
 import json
 import re
-import shutil
 import subprocess
 import time
 from collections.abc import AsyncIterator
@@ -18,8 +17,8 @@ from aiohttp import ClientSession, ClientTimeout, TCPConnector, web
 from forkcheck import pdu
 from promises.peer import Peer, listening
 from rigs.launch import Cluster, Process, binary, next_address
+from rigs.proxies import start_chain
 
-DEPLOY = Path(__file__).parents[2] / "deploy"
 COUNTS = {"log": 3, "store": 4, "relay": 2, "sync": 4}
 GATEWAY = "push.test"
 # The stage's web site has both addresses, and previews may come only from the first.
@@ -82,6 +81,8 @@ class Stage:
     recorder: Recorder
     # Of the push gateway and the web site.
     port: int
+    # From the clients' side on.
+    proxies: list[str]
     balancer: str = field(default_factory=next_address)
     smtp: str = field(default_factory=next_address)
     # The links in the mails that have come.
@@ -110,12 +111,8 @@ class Stage:
         subprocess.run(["cc", "-O2", "-w", "-pthread", Path(rig.__file__).with_name("links.c"), "-o", folder / "links"], check=True)
         pairs = [f"{node.address.split(':')[1]}:{node.listen.split(':')[1]}" for node in cluster.nodes.values()]
         Process(cluster.cleanup, [folder / "links", self.links.path, *pairs], folder / "links.log")
-        text = re.sub(r"(?m)^ +server sync-.*\n", "", (DEPLOY / "haproxy.cfg").read_text())
-        text += "".join(f"    server {node.name} {node.client_listen}\n" for node in cluster.with_role("sync"))
-        (folder / "haproxy.cfg").write_text(text)
-        shutil.copy(DEPLOY / "haproxy-shards.lua", folder)
-        command = ["haproxy", "-n", "8000", "-f", folder / "haproxy.cfg"]
-        Process(cluster.cleanup, command, folder / "haproxy.log", HALYARD_LISTEN=self.balancer)
+        nodes = {node.name: node.client_listen for node in cluster.with_role("sync")}
+        start_chain(cluster.cleanup, folder, self.proxies, self.balancer, nodes)
 
     async def take_push(self, request: web.Request) -> web.Response:
         body = await request.json()
@@ -145,7 +142,7 @@ class Stage:
 
 
 @asynccontextmanager
-async def staged(folder: Path, recorder: Recorder, previous: str | None) -> AsyncIterator[Stage]:
+async def staged(folder: Path, recorder: Recorder, previous: str | None, proxies: list[str]) -> AsyncIterator[Stage]:
     """The nodes start from the binary `previous`, if there is one."""
     far, gateway = next_address(), next_address()
     cluster = Cluster(folder, peers={far: f"http://{far}", GATEWAY: f"http://{gateway}"}, program=previous or binary())
@@ -158,7 +155,7 @@ async def staged(folder: Path, recorder: Recorder, previous: str | None) -> Asyn
     (folder / "media/files").mkdir(parents=True)
     async with ClientSession(timeout=ClientTimeout(total=5)) as session:
         peer = FarServer(session, far, cluster.urls[0], cluster.name, 11, recorder=recorder)
-        stage = Stage(cluster, links, peer, recorder, int(gateway.split(":")[1]), has_features=not previous)
+        stage = Stage(cluster, links, peer, recorder, int(gateway.split(":")[1]), proxies, has_features=not previous)
         app = web.Application()
         app.router.add_post("/_matrix/push/v1/notify", stage.take_push)
         app.router.add_get("/pages/{title}", stage.show_page)
