@@ -63,7 +63,9 @@ async fn rooms_of(cluster: &Cluster, user: &UserId) -> Result<Vec<MemberRoom>> {
     let log = cluster.frontier().await?;
     let ask = |id| cluster.read_partition(&log, id, RoomsOf::uncounted(vec![user.into()]));
     let partitions = cluster.partitions_of_member(&log, user.as_str()).await;
-    Ok(in_order(partitions.into_iter().map(ask).collect()).await?.concat().concat())
+    let mut rooms = in_order(partitions.into_iter().map(ask).collect()).await?.concat().concat();
+    rooms.retain(|own| !own.is_withdrawn());
+    Ok(rooms)
 }
 
 /// An object of `facts`.

@@ -20,8 +20,8 @@ pub(crate) const LONG_PAGE: u32 = 250;
 /// A worker asks about so many at once only if it has a backlog.
 pub const MANY_USERS: usize = 32;
 
-/// Each user's rooms on one partition, in the order asked for. It includes rooms that they left,
-/// and answers for remote users too.
+/// Each user's rooms on one partition, in the order asked for. It includes rooms that they left
+/// and [withdrawn](MemberRoom::is_withdrawn) ones, and answers for remote users too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
@@ -123,7 +123,8 @@ impl Message for LocateMember {
     type Reply = halyard_model::Result<Vec<PartitionId>>;
 }
 
-/// One user's standing in one room, if they ever had any.
+/// One user's standing in one room, if they ever had a membership there. So it is never
+/// [withdrawn](MemberRoom::is_withdrawn).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomOf {
     pub room: OwnedRoomId,
@@ -149,6 +150,12 @@ pub struct MemberRoom {
 impl MemberRoom {
     pub fn membership(&self) -> Option<Membership> {
         self.memberships.last()?.value
+    }
+
+    /// The user has never had a membership here, and the room may not exist. A restore has listed
+    /// it only so that sync tells their devices to drop what they hold of the time that was lost.
+    pub fn is_withdrawn(&self) -> bool {
+        self.memberships.iter().all(|change| change.value.is_none())
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a restore does with the accounts of a [witness](Later). Each kind of access is either copied,
-//! or closed where two histories disagree. Closing expires a session, and never deletes its device.
+//! or closed where two histories disagree. Closing expires a session, and keeps its device. Only a dehydrated
+//! device, which has no session to expire, is deleted.
 
 use std::{collections::BTreeSet, io};
 
@@ -20,7 +21,7 @@ use crate::{
     dehydrated::{self, DEHYDRATED},
     devices,
     for_bridges::tokens_got,
-    pushers, registration_tokens, server_policy,
+    pre_keys, pushers, registration_tokens, server_policy,
     sign_on::REFRESHES,
     tables::{ACCOUNTS, ADMINS, DEVICE_LISTS, DEVICES, DeviceRow, ERASED, LIVES, SESSIONS},
 };
@@ -114,7 +115,11 @@ fn settle_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
             ACCOUNTS.contains(rows, user).then_some(listed).max(BACKINGS.stamp(rows, user))
         };
         let Some(say) = later.say(written, removed) else { continue };
-        if say == Say::Copy || !DEVICES.contains(txn, key) {
+        if say == Say::Close && [&**txn, later].iter().any(|it| DEHYDRATED.contains(it, key)) {
+            if DEHYDRATED.contains(txn, key) {
+                devices::delete(txn, user, Devices::These(vec![device.clone()]))?;
+            }
+        } else if say == Say::Copy || !DEVICES.contains(txn, key) {
             copy_device(later, txn, user, &device)?;
         }
         if let Some(hash) = SESSIONS.get(txn, key).filter(|_| say == Say::Close) {
@@ -139,7 +144,11 @@ fn copy_device(later: &Later, txn: &mut Txn, user: &UserId, device: &DeviceId) -
     later.copy(txn, &LIVES, key);
     later.copy(txn, &REFRESHES, key);
     match DEHYDRATED.get(later, key) {
-        Some(data) => DEHYDRATED.put(txn, key, &data),
+        Some(data) => {
+            DEHYDRATED.put(txn, key, &data);
+            // It has no client that could upload another.
+            pre_keys::copy_fallback(later, txn, key);
+        }
         None => dehydrated::forget(txn, user, device),
     }
     let listed = [devices::all(txn, user), vec![device.into()]].concat();

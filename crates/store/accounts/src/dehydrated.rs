@@ -26,13 +26,17 @@ pub fn register(builder: &mut Builder) {
             Ok(all.pop())
         })
         .quick_query(|view, ReadDehydrated { user }| {
-            Ok(DEHYDRATED.scan(view, (&user,)).next_back().map(|row| (row.key.1, row.value)))
+            let device = listed(view, &user).pop();
+            Ok(device.clone().zip(device.and_then(|it| DEHYDRATED.get(view, (&user, &it)))))
         });
 }
 
-/// More than one only after a restore that has joined two histories.
+/// The newest is last. Restores by release 0.6.0 could leave several, and rows without a device.
 fn listed(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
-    DEHYDRATED.scan(rows, (user,)).map(|row| row.key.1).collect()
+    let mut all = Vec::from_iter(DEHYDRATED.scan(rows, (user,)));
+    all.retain(|row| DEVICES.contains(rows, &row.key));
+    all.sort_by_key(|row| row.commit);
+    all.into_iter().map(|row| row.key.1).collect()
 }
 
 fn dehydrate(txn: &mut Txn, Dehydrate { login, data, keys }: Dehydrate) -> Result<()> {

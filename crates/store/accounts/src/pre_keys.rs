@@ -8,7 +8,7 @@
 //! undo the upload of a fallback key, so an earlier one counts as used, which has its device replace it.
 
 use halyard_model::{AccountChange, CommitNo, Error, KeyCounts, Result};
-use halyard_partition::{Builder, THIS_COMMIT, Txn};
+use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn};
 use halyard_protocol::accounts::{ClaimKeys, PreKey};
 use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
@@ -110,6 +110,17 @@ pub fn replace(
     KEY_COUNTS.put(txn, (user, device), counts.clone());
     txn.publish_account(user, AccountChange::KeyCounts(device.to_owned(), counts));
     Ok(())
+}
+
+/// For a restore. Unlike a one-time key, a fallback key may be given out again.
+pub fn copy_fallback(from: &Rows, txn: &mut Txn, owner: Owner) {
+    for row in FALLBACK_KEYS.scan(from, owner) {
+        FALLBACK_KEYS.put(txn, &row.key, &row.value);
+    }
+    // A claim finds the fallback key by this row.
+    if KEY_COUNTS.get(txn, owner).is_none() {
+        KEY_COUNTS.put(txn, owner, KeyCounts::default());
+    }
 }
 
 pub fn set_counts(txn: &mut Txn, (user, device): Owner, counts: KeyCounts) {

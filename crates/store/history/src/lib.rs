@@ -60,7 +60,7 @@ pub use gaps::{
 };
 use halyard_partition::Builder;
 pub use late::late_news;
-pub use lost_state::amend as amend_lost_state;
+pub use lost_state::{DeleteLostState, amend as amend_lost_state};
 pub use members::{count_joined, joined_from, present_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;

@@ -18,7 +18,7 @@ const SINCE: Format = Format(7);
 const KEYS_A_COMMIT: usize = 128;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct DeleteLostState {
+pub struct DeleteLostState {
     room: OwnedRoomId,
     keys: Vec<(StateKey, Replaced)>,
 }

@@ -49,22 +49,45 @@ impl Standing {
         thin(&mut standing.changes);
         standing
     }
+
+    fn membership(&self) -> Option<Membership> {
+        self.changes.last()?.1
+    }
+
+    /// The commits that put the user out, or would have if they had been in. A key that a restore
+    /// has [withdrawn](crate::lost_state) goes from no membership to none, which is no such change.
+    fn departures(&self) -> impl Iterator<Item = CommitNo> {
+        let before = [None].into_iter().chain(self.changes.iter().map(|it| it.1));
+        before.zip(&self.changes).filter_map(|(from, &(commit, to))| {
+            let departs = match to {
+                Some(Membership::Ban) => true,
+                Some(Membership::Leave) => from != Some(Membership::Ban),
+                Some(Membership::Invite | Membership::Knock) => from == Some(Membership::Join),
+                Some(Membership::Join) => false,
+                None => is_present(from),
+            };
+            departs.then_some(commit)
+        })
+    }
 }
 
 /// Our users who have since begun or ceased to be joined to a room, and which of the two.
+///
+/// A history that has lost a join lacks the user too, but only one in which they departed has put them out.
 pub fn later_turns(
     later: &Later,
     us: &ServerName,
 ) -> impl Iterator<Item = (OwnedUserId, OwnedRoomId, bool)> {
     let restored = later.restored();
-    let last = |it: Standing| it.changes.last().and_then(|it| it.1);
     let ours = STANDINGS.users_first(later).filter(move |user| user.server_name() == us);
     ours.flat_map(|user| STANDINGS.scan(later, (user,))).filter_map(move |row| {
-        let was = STANDINGS.get(&restored, &row.key).and_then(last);
-        let is = last(later.is_new(row.commit).then_some(row.value)?);
+        let theirs = later.is_new(row.commit).then(|| Standing::read((row.commit, row.value)))?;
+        let was = STANDINGS.get(&restored, &row.key).and_then(|it| it.membership());
+        let is = theirs.membership();
         let [was_joined, is_joined] = [was, is].map(|it| it == Some(Membership::Join));
         let has_turned = was_joined != is_joined || (is_present(was) && !is_present(is));
-        has_turned.then_some((row.key.0, row.key.1, is_joined))
+        (has_turned && (is_joined || theirs.departures().any(|it| later.is_new(it))))
+            .then_some((row.key.0, row.key.1, is_joined))
     })
 }
 
@@ -269,7 +292,8 @@ fn inviters(view: &View, user: &UserId, own: &MemberRoom) -> Vec<At<OwnedUserId>
 
 pub fn room_of(view: &View, RoomOf { room, user }: RoomOf) -> Result<Option<MemberRoom>> {
     let stored = STANDINGS.stamped(view, (&user, &room));
-    Ok(stored.and_then(|stored| member_room(view, room, &user, stored, |room| latest(view, room))))
+    let own = stored.and_then(|it| member_room(view, room, &user, it, |room| latest(view, room)));
+    Ok(own.filter(|own| !own.is_withdrawn()))
 }
 
 fn latest(view: &View, room: &RoomId) -> Option<At<RoomTotals>> {

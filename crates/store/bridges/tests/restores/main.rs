@@ -1,13 +1,15 @@
 //! Chains of restores and forcings on a partition in memory, judged by what works afterwards.
 
+mod rooms;
 mod server;
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use halyard_model::{CommitNo, Epoch, Format, Position};
+use halyard_model::{CommitNo, Epoch, Format, Membership, Position};
 use halyard_partition::amending::{Point, Report, Restoring, Witness};
 use rand::prelude::*;
+use ruma::server_name;
 use server::{DEEDS, Deed, Right, Server, USERS, World};
 
 #[derive(Clone)]
@@ -114,6 +116,8 @@ impl Play {
                 restoring.hear(end.server.rows.borrow().newest_rows(), witness, &report).unwrap();
             bridges.extend(halyard_bridge_queues::amend(&later).unwrap());
             halyard_accounts::amend(&later).unwrap();
+            halyard_history::amend_lost_state(&later, server_name!("hs.test")).unwrap();
+            halyard_history::amend(&later, server_name!("hs.test")).unwrap();
         }
         let epoch = Epoch(moment.history as u64);
         halyard_bridge_queues::spread(&restoring, &bridges, epoch, &restoring).unwrap();
@@ -173,14 +177,35 @@ impl Play {
         bridges.retain(|it| matches!(it, Right::Bridge(..)));
         assert_eq!(server.followed(&self.world), bridges, "{diary}\nthe partition's copy is stale");
         assert!(self.amendments(moment).0 == rows, "{diary}\nanother store decides otherwise");
+        assert!(server.are_dehydrated_devices_usable(), "{diary}\nthere are {after:?}");
+
+        server.start(&mut self.world);
         self.server = server;
+        self.judge_rooms(moment, &diary);
         said
+    }
+
+    /// A user is out of a room if a later history has put them out and keeps them so, and only then.
+    fn judge_rooms(&self, moment: &Moment, diary: &str) {
+        for seat in rooms::seats() {
+            let [was, is] = [&moment.server, &self.server].map(|it| it.membership(seat));
+            let is_put_out = self.witnesses(moment).iter().map(|it| &it.moment.server).any(|it| {
+                let is_out = match (was, it.membership(seat)) {
+                    (Some(Membership::Join), theirs) => theirs != was,
+                    (was, theirs) => rooms::is_present(was) && !rooms::is_present(theirs),
+                };
+                is_out && it.departures.difference(&moment.server.departures).any(|it| it.0 == seat)
+            });
+            let expected = if is_put_out { Some(Membership::Leave) } else { was };
+            assert_eq!(is, expected, "{diary}\n{seat:?} was {was:?}");
+            assert_eq!(rooms::is_known(&self.server.rows.borrow(), seat), is.is_some(), "{diary}");
+        }
     }
 }
 
 #[test]
 fn no_chain_brings_back_what_was_ended_or_takes_what_should_stay() {
-    let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
+    let seeds = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
     for seed in 0..seeds {
         let mut play = Play::new(seed);
         let mut moments = vec![play.now()];
@@ -234,4 +259,18 @@ fn a_forcing_that_lost_nothing_closes_nothing() {
     let expected = play.server.working();
     play.restore(&moment, None);
     assert_eq!(play.server.working(), expected);
+}
+
+#[test]
+fn a_restore_to_a_nearer_point_keeps_those_in_who_joined_in_between() {
+    let mut play = Play::new(0);
+    play.perform("ann", &[Deed::Finalize]);
+    let early = play.now();
+    play.perform("ann", &[Deed::Become(Membership::Join); 8]);
+    let near = play.now();
+    play.restore(&early, None);
+    play.restore(&near, None);
+    for room in rooms::ROOMS {
+        assert_eq!(play.server.membership(("ann", room)), Some(Membership::Join));
+    }
 }

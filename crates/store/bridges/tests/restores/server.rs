@@ -1,4 +1,4 @@
-//! One partition with accounts and bridges, what can be done to its access, and what then works.
+//! One partition with accounts, bridges and rooms, what can be done to its access, and what then works.
 
 use std::{
     cell::RefCell,
@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Life, Session};
+use halyard_model::{Json, Life, Membership, Session};
 use halyard_partition::{Builder, testing::MemoryPartition};
 use halyard_protocol::{
     Command,
@@ -19,8 +19,13 @@ use halyard_protocol::{
 use rand::prelude::*;
 use ruma::{OwnedUserId, server_name};
 
+use crate::rooms::{self, Departure, ROOMS, Seat};
+
 pub const USERS: [&str; 3] = ["ann", "bob", "cy"];
 const NAMES: [&str; 2] = ["one", "two"];
+/// Begins the id of a dehydrated device.
+const DRY: &str = "dry ";
+const ALGORITHM: &str = "signed_curve25519";
 
 /// Something that lets somebody in. A number is the time at which it was made.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +40,8 @@ pub enum Right {
     Use(u64, u32),
     Bridge(&'static str, u64),
     Server(&'static str),
+    /// A device that others encrypt for.
+    Dehydrated(&'static str, u64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -61,16 +68,21 @@ pub enum Deed {
     Deny(bool),
     AllowOnly,
     Finalize,
+    Dehydrate,
+    DeleteDehydrated,
+    Become(Membership),
 }
 
 #[rustfmt::skip]
-pub const DEEDS: [Deed; 30] = {
-    use Deed::*;
+pub const DEEDS: [Deed; 42] = {
+    use {Deed::*, Membership::*};
     [
         Register, Register, Register, LogIn, LogIn, LogIn, LogInAgain, LogOut, LogOutAll, SetPassword,
         Rename, Unlink, Deactivate, SetAdmin(true), SetAdmin(false), SetLocked(true), SetLocked(false),
         SetLink(true), SetLink(false), MakeToken, SpendToken, LimitToken, DeleteToken, AddBridge,
-        LogInByBridge, RemoveBridge, Deny(true), Deny(false), AllowOnly, Finalize,
+        LogInByBridge, RemoveBridge, Deny(true), Deny(false), AllowOnly, Finalize, Finalize, Finalize,
+        Dehydrate, Dehydrate, DeleteDehydrated, Become(Join), Become(Join), Become(Join),
+        Become(Invite), Become(Knock), Become(Leave), Become(Ban),
     ]
 };
 
@@ -91,14 +103,16 @@ pub struct Server {
     pub commits: Vec<u64>,
     /// When each right was last granted or ended on purpose, and whether it was granted.
     pub fates: BTreeMap<Right, (u64, bool)>,
+    pub departures: BTreeSet<Departure>,
 }
 
 fn register(builder: &mut Builder) {
     halyard_accounts::register(builder, server_name!("hs.test"));
     halyard_bridge_queues::register(builder);
+    halyard_history::register(builder, server_name!("hs.test"));
 }
 
-fn id_of(name: &str) -> OwnedUserId {
+pub fn id_of(name: &str) -> OwnedUserId {
     format!("@{name}:hs.test").try_into().unwrap()
 }
 
@@ -131,13 +145,15 @@ fn bridge(id: &str, made: u64) -> Arc<Registration> {
 impl Clone for Server {
     fn clone(&self) -> Self {
         let rows = self.rows.borrow().copy(register).into();
-        Self { rows, commits: self.commits.clone(), fates: self.fates.clone() }
+        let (fates, departures) = (self.fates.clone(), self.departures.clone());
+        Self { rows, commits: self.commits.clone(), fates, departures }
     }
 }
 
 impl Server {
     pub fn new() -> Self {
-        Self { rows: MemoryPartition::new(register).into(), commits: vec![], fates: [].into() }
+        let rows = MemoryPartition::new(register).into();
+        Self { rows, commits: vec![], fates: [].into(), departures: [].into() }
     }
 
     fn write<C: Command>(&self, now: u64, command: C) -> bool {
@@ -160,8 +176,54 @@ impl Server {
         self.account(user).into_iter().flat_map(|it| it.devices).map(|it| it.session).collect()
     }
 
+    /// Those that somebody has logged in.
     pub fn devices(&self) -> BTreeSet<String> {
-        USERS.iter().flat_map(|it| self.sessions(it)).map(|it| it.device.into()).collect()
+        let all = USERS.iter().flat_map(|it| self.sessions(it)).map(|it| it.device.into());
+        all.filter(|it: &String| !it.starts_with(DRY)).collect()
+    }
+
+    /// When each was made.
+    fn dehydrated(&self, user: &str) -> Vec<u64> {
+        let made = |it: Session| it.device.as_str().strip_prefix(DRY)?.parse().ok();
+        // A login that names one makes it an ordinary device.
+        let all = self.sessions(user).into_iter().filter(|it| !Session::has_token(&it.token_hash));
+        all.filter_map(made).collect()
+    }
+
+    /// Whether each user has one dehydrated device at most, which others can encrypt for and they can read.
+    pub fn are_dehydrated_devices_usable(&self) -> bool {
+        USERS.into_iter().all(|name| {
+            let served = self.read(ReadDehydrated { user: id_of(name) }).map(|it| it.0);
+            let all = Vec::from_iter(self.dehydrated(name).iter().map(|it| format!("{DRY}{it}")));
+            let algorithms = served.iter().map(|it| (it.clone(), ALGORITHM.into())).collect();
+            let claim = ClaimKeys { user: id_of(name), algorithms };
+            let keys = self.rows.borrow().copy(register).write(claim).unwrap();
+            keys.into_iter().map(|it| it.0.to_string()).eq(all)
+        })
+    }
+
+    pub fn membership(&self, seat: Seat) -> Option<Membership> {
+        rooms::membership(&self.rows.borrow(), seat)
+    }
+
+    /// Does what a restore has left to the rooms' jobs.
+    pub fn start(&mut self, world: &mut World) {
+        world.now += 1;
+        for seat in rooms::finish_restore(self.rows.get_mut()) {
+            self.move_to(world.now, seat, Membership::Leave);
+        }
+        self.date_commits(world.now);
+    }
+
+    fn move_to(&mut self, now: u64, seat: Seat, to: Membership) {
+        if rooms::move_to(self.rows.get_mut(), now, seat, to) {
+            self.departures.insert((seat, now));
+        }
+    }
+
+    fn date_commits(&mut self, now: u64) {
+        let commits = self.rows.borrow().position().0 / 10;
+        self.commits.resize(commits as usize, now);
     }
 
     pub fn working(&self) -> BTreeSet<Right> {
@@ -182,6 +244,7 @@ impl Server {
                     by,
                 ));
             }
+            all.extend(self.dehydrated(name).into_iter().map(|it| Right::Dehydrated(name, it)));
             let facts = self.read(DescribeAccounts(vec![id_of(name)])).remove(0).unwrap();
             all.extend(facts.is_admin.then_some(Right::Admin(name)));
             all.extend(
@@ -227,13 +290,12 @@ impl Server {
         self.fates.extend(after.difference(&before).map(|it| (it.clone(), (world.now, true))));
         world.rights.extend(after);
         world.devices.extend(self.devices());
-        let commits = self.rows.borrow().position().0 / 10;
-        self.commits.resize(commits as usize, world.now);
+        self.date_commits(world.now);
     }
 
     /// Returns what the deed is meant to end even if this history has never had it.
     fn send(
-        &self,
+        &mut self,
         world: &mut World,
         deed: Deed,
         who: &'static str,
@@ -341,6 +403,23 @@ impl Server {
                 self.rows.borrow_mut().finalize();
                 true
             }
+            Deed::Dehydrate => {
+                let mut login = login(format!("{DRY}{now}"), None);
+                login.session = Session::without_token(login.session.device, now.into());
+                let (device, data) = (login.session.device.clone(), Json::empty_object());
+                let key =
+                    PreKey { algorithm: ALGORITHM.into(), name: "a".into(), key: data.clone() };
+                let (one_time, fallback) = (vec![key.clone()], vec![key]);
+                let keys = UploadKeys { user, device, device_keys: None, one_time, fallback };
+                self.write(now, Dehydrate { login, data, keys })
+            }
+            Deed::DeleteDehydrated => {
+                self.account(who).is_some() && self.write(now, DeleteDehydrated { user })
+            }
+            Deed::Become(membership) => {
+                self.move_to(now, (who, ROOMS.choose(rng)?), membership);
+                true
+            }
         };
         is_done.then_some(())?;
         if matches!(deed, Deed::LogOutAll | Deed::Deactivate) {
@@ -349,6 +428,7 @@ impl Server {
         let is_meant = |right: &&Right| match (deed, right) {
             (Deed::LogOutAll | Deed::Unlink | Deed::Deactivate, Right::Token(of, ..))
             | (Deed::SetPassword | Deed::Deactivate, Right::Password(of, _))
+            | (Deed::LogOutAll | Deed::Deactivate, Right::Dehydrated(of, _))
             | (Deed::SetAdmin(false), Right::Admin(of)) => *of == who,
             (Deed::AddBridge | Deed::RemoveBridge, Right::Bridge(of, _))
             | (Deed::RemoveBridge, Right::Token(_, _, Some(of))) => *of == name,

@@ -648,7 +648,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
 
     async fn is_forgotten(&self) -> Result<bool> {
         let query = RoomOf { room: self.room(), user: self.user.id.clone() };
-        Ok(Box::pin(self.shared.read(self.frontier, query)).await?.is_some_and(|own| own.forgotten))
+        Ok(Box::pin(self.shared.read(self.frontier, query)).await?.is_none_or(|own| own.forgotten))
     }
 
     async fn account_data(&self) -> Result<Vec<AccountData>> {
