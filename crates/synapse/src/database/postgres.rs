@@ -1,6 +1,9 @@
 //! Connects to PostgreSQL as Synapse does, and puts a query to it.
+//!
+//! A pooler may give the same connection to Synapse between any two transactions. So nothing here
+//! outlasts one: no setting of the session, and no named statement.
 
-use std::{collections::HashMap, env, sync::Arc, time::Duration};
+use std::{env, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use rustls::{
@@ -11,7 +14,7 @@ use rustls::{
 };
 use serde_norway::Value;
 use tokio_postgres::{
-    Client, Config, Row, Statement,
+    Client, Config, Row,
     config::SslMode,
     types::{ToSql, Type},
 };
@@ -28,10 +31,7 @@ pub struct Address {
     tls: MakeRustlsConnect,
 }
 
-pub struct Connection {
-    client: Client,
-    statements: HashMap<String, Statement>,
-}
+pub struct Connection(Client);
 
 impl Address {
     /// From `database.args`, which are [libpq's](https://www.postgresql.org/docs/current/libpq-connect.html).
@@ -78,8 +78,7 @@ impl Address {
     pub async fn connect(&self) -> Result<Connection> {
         let (client, socket) = self.config.connect(self.tls.clone()).await?;
         tokio::spawn(socket);
-        client.batch_execute("SET default_transaction_read_only = on; SET jit = off").await?;
-        Ok(Connection { client, statements: HashMap::new() })
+        Ok(Connection(client))
     }
 }
 
@@ -90,11 +89,10 @@ fn certificates(file: &str) -> Result<Vec<CertificateDer<'static>>> {
 
 impl Connection {
     pub async fn query(&mut self, sql: &str, parameters: &[Parameter]) -> Result<Vec<Vec<Cell>>> {
-        let (values, types): (Vec<_>, Vec<_>) = parameters.iter().map(typed).unzip();
-        if !self.statements.contains_key(sql) {
-            self.statements.insert(sql.into(), self.client.prepare_typed(sql, &types).await?);
-        }
-        let rows = self.client.query(&self.statements[sql], &values).await?;
+        // It is rolled back when it is dropped.
+        let reading = self.0.build_transaction().read_only(true).start().await?;
+        reading.batch_execute("SET LOCAL jit = off").await?;
+        let rows = reading.query_typed(sql, &Vec::from_iter(parameters.iter().map(typed))).await?;
         rows.into_iter().map(|row| (0..row.len()).map(|nth| cell(&row, nth)).collect()).collect()
     }
 }
