@@ -38,6 +38,8 @@ class Synapse(Halyard):
         self.database = start_postgres(self.running) if database == "postgres" else sqlite
         where = {"name": self.name, "port": self.port, "directory": directory}
         how = {"peers": peers, "authority": self.authority, "database": self.database}
+        # Registration tokens then work, and none is needed.
+        how |= {"enable_registration_token_3pid_bypass": True}
         self.launch = partial(start_synapse, self.running, **where, **how, **settings)
         self.process = self.launch()
 

@@ -126,7 +126,8 @@ def test_a_reset_that_is_open_in_a_browser_is_ended_by(site: MailSite, end: str)
     cal, address = site.register_with_address("cal")
     site.open(site.ask_for_reset(address))
     if end == "password":
-        cal.call("POST", "/account/password", {"new_password": PASSWORD} | by_password(cal))
+        change = {"new_password": PASSWORD, "logout_devices": False}
+        cal.call("POST", "/account/password", change | by_password(cal))
     elif end == "address":
         admin(site, "accounts", "remove-email", cal.id, address)
         admin(site, "accounts", "add-email", cal.id, address)

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Pass,
-    target::{digest, unless_refused},
+    target::{Target, digest, unless_refused},
 };
 
 /// Starts the name of each owner of these notes.
@@ -77,6 +77,12 @@ pub async fn take_back_all(pass: &Arc<Pass>) -> Result<()> {
         note(pass, shelf, names, None).await
     })
     .await
+}
+
+/// Those that the last of the passes wrote. They may have been removed since.
+pub async fn noted(target: &Target) -> Result<Vec<Entry>> {
+    let notes = target.notes(target.moved(SHELF).await?).await?;
+    Ok(notes.iter().flat_map(|it| it.keys()).map(|it| serde_json::from_str(it)).try_collect()?)
 }
 
 async fn note(

@@ -42,6 +42,7 @@ use tokio::task::JoinSet;
 use crate::{database::Database, target::Target};
 pub use crate::{
     mas::settings::{Provider, Settings as MasSettings},
+    names::moved_registration_tokens,
     report::Report,
     settings::Settings,
 };

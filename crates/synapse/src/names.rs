@@ -4,7 +4,11 @@ use std::{future::ready, sync::Arc};
 
 use anyhow::Result;
 use halyard_account_api::{registration_token_hash, token_texts};
-use halyard_protocol::accounts::{CreateAlias, CreateRegistrationToken, RegistrationToken};
+use halyard_cluster::Cluster;
+use halyard_model::now_ms;
+use halyard_protocol::accounts::{
+    CreateAlias, CreateRegistrationToken, ReadRegistrationToken, RegistrationToken,
+};
 use halyard_protocol::moving::SetSpelling;
 use itertools::Itertools;
 use ruma::{OwnedRoomAliasId, OwnedRoomId, OwnedUserId, UserId};
@@ -12,6 +16,7 @@ use ruma::{OwnedRoomAliasId, OwnedRoomId, OwnedUserId, UserId};
 use crate::{
     Pass,
     entries::{self, Entry},
+    target::Target,
 };
 
 pub async fn copy_aliases(pass: &Arc<Pass>) -> Result<()> {
@@ -32,6 +37,11 @@ pub async fn copy_aliases(pass: &Arc<Pass>) -> Result<()> {
 pub async fn copy_registration_tokens(pass: &Arc<Pass>) -> Result<()> {
     let sql = "SELECT uses_allowed, completed, expiry_time, token FROM registration_tokens";
     let rows: Vec<(Option<u64>, u32, Option<u64>, String)> = pass.database.rows(sql, &[]).await?;
+    // Here a token opens a closed registration.
+    if !pass.settings.takes_registration_tokens {
+        pass.report.left_behind("registration tokens that Synapse no longer takes", rows.len());
+        return Ok(());
+    }
     pass.report.brought("registration tokens", rows.len());
     // A dry run has no secret to seal them with, and gets none.
     let seal = || Vec::from_iter(rows.iter().map(|row| token_texts::seal(row.3.clone())));
@@ -47,6 +57,22 @@ pub async fn copy_registration_tokens(pass: &Arc<Pass>) -> Result<()> {
         },
     );
     entries::write(pass, tokens.collect()).await
+}
+
+/// The texts of those that a move has brought, and that still admit somebody.
+pub async fn moved_registration_tokens(cluster: &Cluster) -> Result<Vec<String>> {
+    let (target, mut usable) =
+        (Target { cluster: Some(cluster.clone()), ..Target::default() }, Vec::new());
+    for entry in entries::noted(&target).await? {
+        if let Entry::RegistrationToken(token_hash) = entry
+            && let Some(token) = target.read(ReadRegistrationToken { token_hash }).await?.flatten()
+            && token.uses_allowed.is_none_or(|it| token.completed < it)
+            && token.expiry_time.is_none_or(|it| now_ms() < it)
+        {
+            usable.push(token_texts::open(token).token);
+        }
+    }
+    Ok(usable)
 }
 
 pub async fn copy_spellings(pass: &Arc<Pass>) -> Result<()> {

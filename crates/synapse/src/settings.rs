@@ -54,6 +54,7 @@ pub struct Settings {
     pub(crate) keys: Vec<ServerKey>,
     /// What it appends to a password. `None` if it checks none against its own hashes.
     pub(crate) pepper: Option<String>,
+    pub(crate) takes_registration_tokens: bool,
     pub(crate) accounts_expire: bool,
     pub(crate) messages_expire: bool,
     pub(crate) features: Vec<&'static str>,
@@ -130,7 +131,15 @@ impl Settings {
             .map(|file| path(file, ""))
             .map(|file| bot_in(&file, &server_name).ok_or(file))
             .partition_result();
+        let is_set = |name: &str| switch(&all[name]);
+        let is_open =
+            is_set("disable_registration").map(|it| !it).or(is_set("enable_registration"));
+        let asks_for_tokens =
+            ["registration_requires_token", "enable_registration_token_3pid_bypass"]
+                .iter()
+                .any(|name| is_set(name) == Some(true));
         Ok(Self {
+            takes_registration_tokens: is_open == Some(true) && asks_for_tokens && !delegates,
             bots,
             unread_bridges,
             database,
@@ -247,6 +256,22 @@ mod tests {
                 with(&format!("password_config: {passwords}")).unwrap().pepper.as_deref(),
                 pepper
             );
+        }
+    }
+
+    #[test]
+    fn registration_tokens_count_only_where_synapse_takes_them() {
+        for (yaml, takes) in [
+            ("enable_registration: true\nregistration_requires_token: true", true),
+            ("disable_registration: no\nenable_registration_token_3pid_bypass: yes", true),
+            ("registration_requires_token: true", false),
+            ("enable_registration: true", false),
+            (
+                "enable_registration: on\ndisable_registration: on\nregistration_requires_token: on",
+                false,
+            ),
+        ] {
+            assert_eq!(with(yaml).unwrap().takes_registration_tokens, takes, "{yaml}");
         }
     }
 

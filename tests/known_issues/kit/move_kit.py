@@ -144,6 +144,15 @@ class Move:
         who = {"type": "m.id.user", "user": name}
         return self.ask(None, "POST", "/login", {"type": "m.login.password", "identifier": who, "password": password} | more)
 
+    def admits(self, name: str, token: str) -> bool:
+        """Whether the registration token makes an account."""
+        wish = {"username": name, "password": PASSWORD}
+        status, answer = self.ask(None, "POST", "/register", wish)
+        for stage in {"type": "m.login.registration_token", "token": token}, {"type": "m.login.dummy"}:
+            if status == 401:
+                status, answer = self.ask(None, "POST", "/register", wish | {"auth": stage | {"session": answer.get("session")}})
+        return status == 200
+
     def room(self, user: dict[str, Any] | None, **body: Any) -> str:
         return self.do(user, "POST", "/createRoom", {"preset": "public_chat"} | body)["room_id"]
 

@@ -1,13 +1,12 @@
 //! Which email addresses are whose. Everyone reads them here, since [two rows](halyard_protocol::email) must agree.
 
-use futures::future::try_join_all;
 use halyard_cluster::Cluster;
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
-    accounts::CheckedPassword,
+    accounts::{CheckedPassword, SetPassword},
     email::{
-        AddAddress, Address, Holder, ListAddresses, ListedAddress, Listing, ReadHolder,
-        RemoveAddress, SINCE,
+        AddAddress, Address, FindOlderThanPassword, Holder, ListAddresses, ListedAddress, Listing,
+        REMOVED_WITH_PASSWORD_SINCE, ReadHolder, RemoveAddress, ResetPassword, SINCE,
     },
 };
 use ruma::{OwnedUserId, UserId};
@@ -21,21 +20,13 @@ pub fn require_format(cluster: &Cluster) -> Result<()> {
     }
 }
 
-/// Oldest first.
+/// Oldest first. It asks only the account's partition, so it also shows an address whose addition is
+/// still under way, and would open the account later.
 pub async fn of(cluster: &Cluster, user: &UserId) -> Result<Vec<ListedAddress>> {
-    if cluster.format() < SINCE {
-        return Ok(Vec::new());
-    }
     let log = cluster.frontier().await?;
-    let listed = cluster.read(&log, ListAddresses { user: user.into() }).await?;
-    let read = |it: &ListedAddress| cluster.read(&log, ReadHolder { id: it.address.id() });
-    let holders = try_join_all(Vec::from_iter(listed.iter().map(read))).await?;
-    let held = listed.into_iter().zip(holders).filter_map(|(it, holder)| {
-        (holder == Some(Holder { user: user.into(), listing: it.listing })).then_some(it)
-    });
-    let mut held = Vec::from_iter(held);
-    held.sort_by_key(|it| it.added_ts);
-    Ok(held)
+    let mut listed = cluster.read(&log, ListAddresses { user: user.into() }).await?;
+    listed.sort_by_key(|it| it.added_ts);
+    Ok(listed)
 }
 
 /// As the client API and the admin API list them.
@@ -56,9 +47,6 @@ pub async fn holder(
     cluster: &Cluster,
     address: &Address,
 ) -> Result<Option<(OwnedUserId, ListedAddress)>> {
-    if cluster.format() < SINCE {
-        return Ok(None);
-    }
     let log = cluster.frontier().await?;
     let holder = cluster.read(&log, ReadHolder { id: address.id() }).await?;
     let Some(Holder { user, listing }) = holder else { return Ok(None) };
@@ -91,6 +79,43 @@ pub fn in_use(address: &Address) -> Error {
 
 /// It succeeds also if the account does not have it.
 pub async fn remove(cluster: &Cluster, user: &UserId, address: &Address) -> Result<()> {
-    require_format(cluster)?;
     cluster.write(RemoveAddress { user: user.into(), id: address.id() }).await
+}
+
+/// Every new password is set here. `link` is that of the address whose mail has allowed it.
+pub async fn set_password(
+    cluster: &Cluster,
+    set: SetPassword,
+    link: Option<Listing>,
+) -> Result<()> {
+    // The account's store may run the release before, which removes no address.
+    let removes_here = cluster.format() < REMOVED_WITH_PASSWORD_SINCE;
+    let user = set.user.clone();
+    match link {
+        Some(listing) => cluster.write(ResetPassword { user, listing, set: set.clone() }).await?,
+        None => cluster.write(set.clone()).await?,
+    }
+    if removes_here {
+        for listed in of(cluster, &set.user).await.map_err(Error::in_doubt)? {
+            if set.removes(&listed, link) {
+                remove(cluster, &set.user, &listed.address).await.map_err(Error::in_doubt)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Those that an account had when it last got a new password. Release 0.6.0 removed none then.
+pub async fn older_than_password(cluster: &Cluster) -> Result<Vec<(OwnedUserId, Address)>> {
+    let (log, mut all) = (cluster.frontier().await?, Vec::new());
+    for partition in log.map.partition_ids() {
+        let mut next = Some(None);
+        while let Some(after) = next {
+            let find = FindOlderThanPassword { after };
+            let (found, last) = cluster.read_partition(&log, partition, find).await?;
+            all.extend(found);
+            next = last.map(Some);
+        }
+    }
+    Ok(all)
 }

@@ -16,7 +16,7 @@ use halyard_protocol::{
 };
 use ruma::{OwnedRoomOrAliasId, OwnedUserId, UserId};
 
-use crate::passwords;
+use crate::{addresses, passwords};
 
 const SHORTEST_PASSWORD: usize = 8;
 const ENDED_AT_ONCE: usize = 32;
@@ -89,10 +89,11 @@ pub async fn require_own_password(cluster: &Cluster, user: &UserId) -> Result<()
     Ok(())
 }
 
-/// Also logs out all of the user's devices.
+/// Also logs out all of the user's devices, and removes their email addresses.
 pub async fn reset_password(cluster: &Cluster, user: OwnedUserId, password: String) -> Result<()> {
     let password_hash = hash_password(password).await?;
-    cluster.write(SetPassword { user, checked: None, password_hash, log_out: Devices::All }).await
+    let set = SetPassword { user, checked: None, password_hash, log_out: Devices::All };
+    addresses::set_password(cluster, set, None).await
 }
 
 /// Also ends all of the user's sessions: first, so that a repeat still finds the link, and again for a

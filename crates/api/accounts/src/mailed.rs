@@ -9,7 +9,7 @@ use halyard_http::Services;
 use halyard_model::{Epoch, Error, Result, now_ms};
 use halyard_protocol::{
     accounts::{CheckedPassword, Devices, ReadCredentials, SetPassword},
-    email::{Address, Listing, ResetPassword, spent_link},
+    email::{Address, Listing, spent_link},
 };
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
@@ -134,7 +134,7 @@ impl Reset {
     async fn set(&self, services: &Services, password_hash: String, logs_out: bool) -> Result<()> {
         let (user, checked) = (self.user.clone(), Some(self.check(services).await?));
         let log_out = if logs_out { Devices::All } else { Devices::These(Vec::new()) };
-        let set = SetPassword { user: user.clone(), checked, password_hash, log_out };
-        services.cluster.write(ResetPassword { user, listing: self.listing, set }).await
+        let set = SetPassword { user, checked, password_hash, log_out };
+        addresses::set_password(&services.cluster, set, Some(self.listing)).await
     }
 }

@@ -13,6 +13,7 @@ use ruma::api::client::{
 use serde::Deserialize;
 
 use crate::{
+    addresses,
     mailed::{Leave, Validation},
     passwords,
     reauthentication::{challenge, require_password},
@@ -78,7 +79,8 @@ async fn replace_known(
     let password_hash = passwords::hash(body.new_password).await?;
     let log_out =
         if body.logout_devices { Devices::AllBut(device) } else { Devices::These(Vec::new()) };
-    ctx.cluster.write(SetPassword { user, checked, password_hash, log_out }).await?;
+    let set = SetPassword { user, checked, password_hash, log_out };
+    addresses::set_password(&ctx.cluster, set, None).await?;
     Ok(Response::new())
 }
 

@@ -67,9 +67,8 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
             ctx.guess_limiter.check_logged_in(&user)?;
             let password_hash = hash_password(filled.password.clone()).await?;
             let log_out = filled.keep.as_ref().map_or(Devices::All, |_| Devices::These(Vec::new()));
-            ctx.cluster
-                .write(SetPassword { user, checked: Some(checked), password_hash, log_out })
-                .await?;
+            let set = SetPassword { user, checked: Some(checked), password_hash, log_out };
+            halyard_account_api::addresses::set_password(&ctx.cluster, set, None).await?;
             return Ok(page::last(ctx, "Your password is changed"));
         }
         "send-email" | "add-email" | "remove-email" => {
@@ -163,7 +162,7 @@ async fn overview(known: Known<'_>, notice: Option<&str>) -> Result<Response> {
         @if known.proof.checked.has_password() {
             h2 { "New password" }
             (form(html! {
-                (page::new_password())
+                (page::new_password(&format!("the email addresses that were added in the last {} days", halyard_protocol::email::NEW_FOR_DAYS)))
                 button name="act" value="password" { "Change password" }
             }))
         }

@@ -64,7 +64,7 @@ async fn show_link(visit: &Visit, text: &str, failure: Option<&str>) -> Result<R
                     }))
                     h2 { "Or choose the password here" }
                 }
-                (form(html! { (page::new_password()) button.main name="act" value="password" { "Change password" } }))
+                (form(html! { (page::new_password("your other email addresses")) button.main name="act" value="password" { "Change password" } }))
             };
             ("Reset your password", body)
         }

@@ -66,12 +66,13 @@ pub fn password_field(autocomplete: &str) -> Markup {
     }
 }
 
-/// For an account that has devices.
-pub fn new_password() -> Markup {
+/// For an account that has devices. `removed` names the addresses that go with them.
+pub fn new_password(removed: &str) -> Markup {
     html! {
         (password_field("new-password"))
         p { "This signs out all your devices. Afterwards you can read old encrypted "
             "messages only with your recovery key." }
+        p { "Signing out also removes " (removed) ", in case an intruder added one." }
         label { input type="checkbox" name="keep"; "Keep my devices signed in" }
     }
 }

@@ -6,16 +6,21 @@
 
 use std::fmt;
 
-use halyard_model::{Error, Format, Result};
+use halyard_model::{Error, Format, Result, now_ms};
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    accounts::{CheckedPassword, SetPassword},
+    accounts::{CheckedPassword, Devices, SetPassword},
     ordered, request,
 };
 
+/// Only adding an address waits for it. One that is stored is shown, and can be removed, at any format.
 pub const SINCE: Format = Format(7);
+/// From then on, every store removes addresses [with a password](SetPassword::removes).
+pub const REMOVED_WITH_PASSWORD_SINCE: Format = Format(8);
+/// How long an address counts as new.
+pub const NEW_FOR_DAYS: u64 = 30;
 /// For one account.
 pub const MOST_ADDRESSES: usize = 20;
 
@@ -99,6 +104,21 @@ pub struct ListedAddress {
     pub validated_ts: u64,
 }
 
+impl SetPassword {
+    /// A password that signs devices out takes the account back, so an intruder's address must go too.
+    ///
+    /// A reset keeps only the address whose `link` has set the password. Someone who knows the old
+    /// password may be changing it by routine, and keeps those that are no longer new.
+    pub fn removes(&self, listed: &ListedAddress, link: Option<Listing>) -> bool {
+        let is_new = now_ms().saturating_sub(listed.added_ts) < NEW_FOR_DAYS * 86_400_000;
+        match (&self.log_out, link) {
+            (Devices::These(_), _) => false,
+            (_, Some(link)) => listed.listing != link,
+            (_, None) => self.checked.is_none() || is_new,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holder {
     pub user: OwnedUserId,
@@ -124,12 +144,20 @@ pub struct RemoveAddress {
 }
 request!(Command RemoveAddress by user -> ());
 
-/// Some may not be the account's, since another is their holder.
+/// All that open the account, or may come to. Of a deactivated account there are none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListAddresses {
     pub user: OwnedUserId,
 }
 request!(Query ListAddresses by user -> Vec<ListedAddress>);
+
+/// The next few of one partition's addresses that were there when their account got a new password, and
+/// whom to go on after. Since format 8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOlderThanPassword {
+    pub after: Option<OwnedUserId>,
+}
+request!(Query FindOlderThanPassword in Bulk -> (Vec<(OwnedUserId, Address)>, Option<OwnedUserId>));
 
 /// Its account may no longer list it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

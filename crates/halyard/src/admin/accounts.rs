@@ -58,7 +58,7 @@ pub enum Command {
         /// `devices`. - is standard input
         file: PathBuf,
     },
-    /// Set a password, asked for or read from standard input, and log out the user's devices
+    /// Set a password, asked for or read from standard input, log out the user's devices, and remove their email addresses
     ResetPassword {
         name: String,
         /// Give one also to an account that may log in through a provider or the directory
@@ -151,10 +151,14 @@ pub async fn run(
             if config.sign_on.has_outside_logins() && !own {
                 admin::require_own_password(&cluster, &user).await?;
             }
-            admin::reset_password(&cluster, user.clone(), password()?).await?;
+            let (password, held) = (password()?, addresses::of(&cluster, &user).await?);
+            admin::reset_password(&cluster, user.clone(), password).await?;
             println!("{user} has a new password, and all of their devices are logged out.");
-            for held in addresses::of(&cluster, &user).await? {
-                println!("Whoever reads the mail of {} can reset it again.", held.address);
+            for address in held.into_iter().map(|it| it.address) {
+                println!(
+                    "The address {address} is removed. If it is the owner's, `halyard admin accounts \
+                     add-email` gives it back."
+                );
             }
         }
         Command::Count => {

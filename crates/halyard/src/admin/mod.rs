@@ -30,6 +30,7 @@ mod status;
 mod supplies;
 mod synapse;
 mod upgrade;
+mod ways_in;
 
 pub use calls::Force;
 

@@ -20,7 +20,7 @@ pub async fn finalize(remote: &Remote) -> Result<()> {
     let newest = survey.answering().map(|(_, node)| node.format).max();
     let Some(format) = newest.filter(|newest| *newest > present) else {
         println!("The cluster has format {present}, and no running node knows a later one.");
-        return seal_tokens(remote).await;
+        return follow_up(remote).await;
     };
     let deadline = Instant::now() + ALL_HEARD_WITHIN;
     let map = loop {
@@ -35,7 +35,15 @@ pub async fn finalize(remote: &Remote) -> Result<()> {
     for (name, _) in map.nodes.iter().filter(|(_, node)| !node.live) {
         println!("{name} is down, and can return only with the new release.");
     }
-    seal_tokens(remote).await
+    follow_up(remote).await
+}
+
+async fn follow_up(remote: &Remote) -> Result<()> {
+    seal_tokens(remote).await?;
+    let named = super::ways_in::name_doubtful(&remote.visit().await?).await;
+    named.context(
+        "cannot look for email addresses and tokens that may let a stranger in. Run this again",
+    )
 }
 
 /// No migration can do this, since it takes a secret that partitions do not have.

@@ -11,6 +11,7 @@ use halyard_protocol::{
         SetLocked, SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
         name_is_closed,
     },
+    email::Listing,
     push::{ForRooms, ReadForRooms},
 };
 use ruma::{OwnedUserId, UserId};
@@ -27,6 +28,7 @@ use crate::{
 };
 
 const PROFILE_KEY: &str = "profile";
+pub const PASSWORD_KEY: &str = "password";
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -37,7 +39,7 @@ pub fn register(builder: &mut Builder) {
             require_unchanged(txn, &user, Some(checked))?;
             start_session(txn, &user, login)
         })
-        .command(set_password)
+        .command(|txn, command| set_password(txn, command, None))
         .command(set_profile)
         .command(|txn, StampProfile { .. }| txn.in_order(&[PROFILE_KEY]))
         .command(|txn, Deactivate { user, checked, erases }| {
@@ -168,10 +170,12 @@ pub fn start_session(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
     Ok(())
 }
 
-pub fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
-    require_unchanged(txn, &command.user, command.checked)?;
+/// `link` is that of the address whose mail has allowed it.
+pub fn set_password(txn: &mut Txn, command: SetPassword, link: Option<Listing>) -> Result<()> {
+    require_unchanged(txn, &command.user, command.checked.clone())?;
     let mut account = active(txn, &command.user)?;
-    txn.in_order(&["password"])?;
+    txn.in_order(&[PASSWORD_KEY])?;
+    crate::email::remove_each(txn, &command.user, |listed| command.removes(listed, link));
     account.credentials.password_hash = Some(command.password_hash);
     ACCOUNTS.put(txn, &command.user, &account);
     devices::delete(txn, &command.user, command.log_out)
@@ -214,7 +218,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     SIGNING_KEYS.delete(txn, &user);
     crate::profile_fields::replace(txn, &user, Default::default())?;
     oversight::set_flag(txn, &ADMINS, &user, false);
-    crate::email::remove_all(txn, &user);
+    crate::email::remove_each(txn, &user, |_| true);
     crate::operating::forget_origins(txn, &user);
     delayed::clear(txn, &user);
     txn.enqueue(&LeaveRooms { user });

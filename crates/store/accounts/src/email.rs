@@ -4,18 +4,24 @@
 
 use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
-use halyard_partition::{Builder, Job, Table, TableNo, Txn};
+use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     email::{
-        AddAddress, AddressId, Holder, ListAddresses, ListedAddress, Listing, MOST_ADDRESSES,
-        ReadHolder, RemoveAddress, ResetPassword, SINCE, spent_link,
+        AddAddress, Address, AddressId, FindOlderThanPassword, Holder, ListAddresses,
+        ListedAddress, Listing, MOST_ADDRESSES, REMOVED_WITH_PASSWORD_SINCE, ReadHolder,
+        RemoveAddress, ResetPassword, SINCE, spent_link,
     },
     ordered, request,
 };
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{accounts, tables::LOCKED};
+use crate::{
+    accounts,
+    tables::{ACCOUNTS, LOCKED},
+};
+
+const ACCOUNTS_A_PAGE: usize = 500;
 
 /// By each address's id.
 const LISTED: Table<(OwnedUserId, String), ListedAddress> =
@@ -51,7 +57,10 @@ request!(Command DropListing by user -> ());
 ordered!(ByState: SwapHolder, DropListing);
 
 pub fn register(builder: &mut Builder) {
+    let of_closed = Migration::of_users("addresses-of-closed-accounts", remove_if_closed);
     builder
+        .migration(of_closed.in_background(REMOVED_WITH_PASSWORD_SINCE))
+        .query(find_older_than_password)
         .command(add)
         .command(|txn, RemoveAddress { user, id }| {
             txn.in_order(&["email", id.as_ref()])?;
@@ -78,14 +87,42 @@ pub fn register(builder: &mut Builder) {
             }
             Ok(())
         })
-        .quick_query(|view, ListAddresses { user }| {
-            Ok(LISTED.scan(view, (&user,)).map(|row| row.value).collect())
-        })
+        .quick_query(|view, ListAddresses { user }| Ok(listed(view, &user)))
         .quick_query(|view, ReadHolder { id }| Ok(HOLDERS.get(view, id.as_ref().to_owned())))
         .job(|cluster, job: SettleAddress| async move {
             while !settle(&cluster, job.clone()).await? {}
             Ok(())
         });
+}
+
+/// A release that did not know addresses may have deactivated the account, and left its rows.
+fn listed(rows: &Rows, user: &UserId) -> Vec<ListedAddress> {
+    match accounts::active(rows, user) {
+        Ok(_) => LISTED.scan(rows, (user,)).map(|row| row.value).collect(),
+        Err(_) => Vec::new(),
+    }
+}
+
+fn remove_if_closed(txn: &mut Txn, user: &UserId, _: Option<()>) -> Result<Option<()>> {
+    if accounts::active(txn, user).is_err() {
+        remove_each(txn, user, |_| true);
+    }
+    Ok(None)
+}
+
+type Found = (Vec<(OwnedUserId, Address)>, Option<OwnedUserId>);
+
+fn find_older_than_password(view: &View, query: FindOlderThanPassword) -> Result<Found> {
+    let users = Vec::from_iter(ACCOUNTS.users(view, query.after.as_deref()).take(ACCOUNTS_A_PAGE));
+    let mut found = Vec::new();
+    for user in users.iter().filter(|user| accounts::active(view, user).is_ok()) {
+        let set = view.last_in_order(user.as_str(), &[accounts::PASSWORD_KEY]);
+        // A restore brings a later password and later addresses in one commit, in no order.
+        let is_older = |commit| Some(commit) <= set || Some(commit) == ACCOUNTS.stamp(view, user);
+        let older = LISTED.scan(view, (user,)).filter(|row| is_older(row.commit));
+        found.extend(older.map(|row| (user.clone(), row.value.address)));
+    }
+    Ok((found, users.get(ACCOUNTS_A_PAGE - 1).cloned()))
 }
 
 fn require_format(txn: &Txn) -> Result<()> {
@@ -123,9 +160,10 @@ fn remove(txn: &mut Txn, user: &UserId, id: AddressId) {
     }
 }
 
-pub fn remove_all(txn: &mut Txn, user: &UserId) {
-    for id in Vec::from_iter(LISTED.scan(txn, (user,)).map(|row| row.value.address.id())) {
-        remove(txn, user, id);
+pub fn remove_each(txn: &mut Txn, user: &UserId, is_meant: impl Fn(&ListedAddress) -> bool) {
+    let all = Vec::from_iter(LISTED.scan(txn, (user,)).map(|row| row.value));
+    for listed in all.into_iter().filter(is_meant) {
+        remove(txn, user, listed.address.id());
     }
 }
 
@@ -139,7 +177,7 @@ fn reset_password(
     if LOCKED.contains(txn, &user) {
         return Err(Error::locked());
     }
-    accounts::set_password(txn, set)
+    accounts::set_password(txn, set, Some(listing))
 }
 
 /// False if the holder has changed meanwhile.

@@ -12,7 +12,7 @@ TOKENS = "/_synapse/admin/v1/registration_tokens"
 
 
 def play(move: Move) -> object:
-    move.start()
+    move.start(enable_registration=True, registration_requires_token=True)
     ann, bob = move.register("ann", admin=True), move.register("bob")
     room, blocked = move.room(ann, room_alias_name="old"), move.room(ann)
     move.do(ann, "PUT", f"/_synapse/admin/v1/rooms/{blocked}/block", {"block": True})
@@ -39,11 +39,8 @@ def play(move: Move) -> object:
         return None
     move.port = HALYARD_PORT
 
-    wish = {"username": "stranger", "password": "another long password"}
-    session = move.ask(None, "POST", "/register", wish)[1].get("session")
-    auth = {"type": "m.login.registration_token", "token": "leaked", "session": session}
     wrong = {
-        "the deleted registration token makes an account": move.ask(None, "POST", "/register", wish | {"auth": auth})[0] == 200,
+        "the deleted registration token makes an account": move.admits("stranger", "leaked"),
         "the deleted alias resolves": move.ask(bob, "GET", f"/directory/room/#old:{NAME}")[1].get("room_id") == room,
         "the removed pusher is back": move.do(bob, "GET", "/pushers")["pushers"],
         "the unblocked room is blocked": move.ask(bob, "POST", f"/join/{blocked}")[0] != 200,

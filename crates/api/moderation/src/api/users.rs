@@ -195,7 +195,8 @@ async fn set_password(
         admin::require_own_password(call.cluster(), &user).await?;
     }
     let log_out = if logs_out == Some(false) { Devices::These(Vec::new()) } else { Devices::All };
-    call.cluster().write(SetPassword { user, checked: None, password_hash, log_out }).await
+    let set = SetPassword { user, checked: None, password_hash, log_out };
+    halyard_account_api::addresses::set_password(call.cluster(), set, None).await
 }
 
 pub async fn reset_password(call: Call) -> Answer {

@@ -4,6 +4,7 @@ mod backup;
 mod cross_signing;
 mod data;
 mod delayed;
+mod email;
 mod keys;
 mod old_rows;
 mod order;
