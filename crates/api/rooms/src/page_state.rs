@@ -14,10 +14,12 @@ pub enum Extent {
     All,
 }
 
-/// A user sees their own removal even where its time is hidden from them, so the commit's rules hold for it.
+/// A user sees a sticky event, or their own removal, even where its time is hidden from them. Then the
+/// commit's rules hold for it.
 fn is_live(reader: &Reader, entry: &Entry) -> bool {
     let event = &entry.event.event;
     entry.cursor.index >= 0
+        || !reader.viewer().sees_time_of(entry)
         || matches!(event.membership, Some(Membership::Leave | Membership::Ban))
             && event.state_key.as_deref() == Some(reader.user.as_str())
 }

@@ -43,7 +43,8 @@ impl Viewer<'_> {
         let last = self.upto(position).memberships.last();
         let after_commit = last.and_then(|change| change.value);
         let at_event = audience.at_event(self.user, after_commit);
-        let is_recorded = at_event != after_commit
+        // The audience of a late event may hold any membership that admits to it as the true one does.
+        let is_recorded = at_event != after_commit && !backfill
             || (audience.visibility == Visibility::Joined && at_event == Some(Membership::Join));
         let membership = match last {
             _ if self.may_have_forgotten(position) => return None,
@@ -142,22 +143,26 @@ impl Viewer<'_> {
             .can_see(entry)
     }
 
+    /// Whether history visibility shows the user an event's time. They get a sticky event, and their own removal, without that.
+    pub fn sees_time_of(self, entry: &Entry) -> bool {
+        let known = self.upto(entry.cursor.position).memberships.len();
+        let (earlier, later) = self.memberships.split_at(known);
+        let after_commit = earlier.last().and_then(|change| change.value);
+        entry.event.audience.includes(self.user, after_commit, later.iter().any(is_join))
+    }
+
     pub fn can_see(self, entry: &Entry) -> bool {
         let sticks = entry.erased.is_none() && entry.event.event.is_still_sticky();
-        let (position, entry) = (entry.cursor.position, &entry.event);
-        let (earlier, later) = self.memberships.split_at(self.upto(position).memberships.len());
-        let after_commit = earlier.last().and_then(|change| change.value);
-        let event = &entry.event;
+        let (position, event) = (entry.cursor.position, &entry.event.event);
         // Someone who declines an invite never saw the room, but must see that they are out of it.
         let own_departure = || {
-            matches!(after_commit, Some(Membership::Leave | Membership::Ban))
-                && earlier.last().is_some_and(|change| change.position == position)
-                && event.membership == after_commit
+            matches!(event.membership, Some(Membership::Leave | Membership::Ban))
+                && (self.upto(position).memberships.last())
+                    .is_some_and(|it| it.position == position && it.value == event.membership)
                 && event.kind == MEMBER
                 && event.state_key.as_deref() == Some(self.user.as_str())
         };
-        !(event.is_purged() || event.is_hidden())
-            && entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
+        !(event.is_purged() || event.is_hidden()) && self.sees_time_of(entry)
             || own_departure()
             || (sticks && self.memberships.last().is_some_and(is_join))
     }

@@ -19,12 +19,15 @@ pub struct Draft {
     pub timestamp: Option<u64>,
     /// By default, one more than the deepest parent's.
     pub depth: Option<u64>,
+    /// For how long the event is sticky.
+    pub sticky_ms: Option<u64>,
 }
 
 impl Draft {
     pub fn new(sender: &str, kind: &str, content: Value) -> Self {
         let (sender, kind, parents) = (sender.to_owned(), kind.to_owned(), Vec::new());
-        Self { sender, kind, state_key: None, content, parents, timestamp: None, depth: None }
+        let (timestamp, depth, sticky_ms) = Default::default();
+        Self { sender, kind, state_key: None, content, parents, timestamp, depth, sticky_ms }
     }
 
     pub fn message(sender: &str, body: &str) -> Self {

@@ -218,6 +218,9 @@ impl Graph {
         if let Some(key) = &draft.state_key {
             event["state_key"] = key.as_str().into();
         }
+        if let Some(duration_ms) = draft.sticky_ms {
+            event["sticky"] = json!({ "duration_ms": duration_ms });
+        }
         if !self.room_id.is_empty() {
             event["room_id"] = self.room_id.as_str().into();
         }

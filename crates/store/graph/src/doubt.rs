@@ -15,7 +15,7 @@ use ruma::{EventId, OwnedServerName, UserId};
 use ruma_state_res::Event;
 
 use crate::{
-    Graph, Node, SlotNo,
+    EventNo, Graph, Node, SlotNo,
     audience::openness,
     change::{Placement, Shown},
     graph::HISTORY_VISIBILITY,
@@ -84,8 +84,9 @@ impl Graph<'_> {
     fn note_doubt(&mut self, event: &Node, before: State, is_history: bool) {
         let is_on_loan = self.rests_on_loan(event, before);
         let claimed = if is_on_loan { State::EMPTY } else { before };
-        let setting = self.held_at(event, is_history, claimed, HISTORY_VISIBILITY);
-        let visibility = self.visibility(before).max(Self::visibility_set_by(setting));
+        let settings = self.held_at(event, is_history, claimed, HISTORY_VISIBILITY);
+        let visibility =
+            settings.map(Self::visibility_set_by).fold(self.visibility(before), Visibility::max);
         let doubt = Doubt { visibility, is_history, is_on_loan: Added::new(is_on_loan) };
         self.doubts.insert(event.id().clone(), doubt);
     }
@@ -104,7 +105,10 @@ impl Graph<'_> {
         slot: SlotNo,
     ) -> Option<Membership> {
         let Some(doubt) = doubt else { return self.membership_at(state, slot) };
-        let held = |claimed| self.held_at(event, doubt.is_history, claimed, slot)?.pdu.membership;
+        let held = |claimed| {
+            let values = self.held_at(event, doubt.is_history, claimed, slot);
+            values.map(|value| value?.pdu.membership).min_by_key(openness)?
+        };
         // A user learns of their own removal whatever its date.
         match doubt.is_on_loan() && event.slot != Some(slot) {
             true => std::cmp::min_by_key(held(state), held(State::EMPTY), openness),
@@ -117,7 +121,11 @@ impl Graph<'_> {
         let (event, doubt) = (self.find(event)?, self.doubt(event));
         let state = event.states.filter(|_| !doubt.is_some_and(Doubt::is_on_loan))?.after;
         let slot = self.slot(&StateKey::member(user));
-        let held = slot.and_then(|slot| self.membership_for(&event, doubt, state, slot));
+        // Only the author's confirmation of the claim shows the user an event that the doubt hides.
+        let held = slot.and_then(|slot| match self.membership_for(&event, doubt, state, slot) {
+            held if doubt.is_none_or(|it| it.visibility.admits(held, true)) => held,
+            _ => self.membership_at(state, slot),
+        });
         Some(held.unwrap_or(Membership::Leave))
     }
 
@@ -176,21 +184,33 @@ impl Graph<'_> {
         members.filter_map(server_if_stayed).unique().take(MAX_WITNESSES).collect()
     }
 
-    /// Goes back from a key's current value to the first that is older than `event`. The claimed
-    /// value stands if it is met on the way, which allows for clocks, or if none is older.
+    /// The values that a key may have had at `event`, of which the most closed counts. One goes by
+    /// dates. History may be dated too late, so it has another that must be less deep too. But a quiet
+    /// branch stays shallow, so depth alone opens nothing.
     fn held_at(
         &self,
         event: &Node,
         is_history: bool,
         claimed: State,
         slot: SlotNo,
+    ) -> impl Iterator<Item = Option<Arc<Node>>> {
+        let depths = is_history.then_some(event.pdu.fields.depth).into_iter().chain([u64::MAX]);
+        let (written_ms, claimed) = (event.written_ms(), self.forest.get(claimed, slot));
+        depths.map(move |depth| {
+            let is_older =
+                |held: &Node| held.written_ms() < written_ms && held.pdu.fields.depth < depth;
+            self.newest_value(slot, claimed, is_older)
+        })
+    }
+
+    /// Goes back from a key's current value to the first that `is_older`. The claimed value stands
+    /// if it is met on the way, which allows for clocks, or if none is older.
+    fn newest_value(
+        &self,
+        slot: SlotNo,
+        claimed: EventNo,
+        is_older: impl Fn(&Node) -> bool,
     ) -> Option<Arc<Node>> {
-        let claimed = self.forest.get(claimed, slot);
-        let is_older = |held: &Node| {
-            let (held, event) = (&held.pdu.fields, &event.pdu.fields);
-            held.origin_server_ts < event.origin_server_ts
-                && (!is_history || held.depth < event.depth)
-        };
         let replaced = |later: &Arc<Node>| match slot {
             HISTORY_VISIBILITY => self.at_slot(later.states?.before, slot),
             _ => self.replaced_membership(later),

@@ -31,11 +31,11 @@
 //! A place also says who may read shared history: whoever was joined there or later. So no depth can
 //! put an event before a member event of our users that its own state has.
 //!
-//! That keeps later history out of the gap before a join. Any other gap has a *date*, when it
-//! opened, and none of its holes can lead to an event that was written after that, however deep it claims to be.
+//! That says nothing of a branch that never had them, so an event's own [date](dates) bounds its place too.
 //!
 //! [depth]: https://spec.matrix.org/v1.16/server-server-api/#pdus
 
+mod dates;
 pub mod holes;
 pub mod migration;
 pub mod passing;
@@ -48,7 +48,7 @@ use halyard_model::{CommitNo, Event, GapChanges, LateEvent, MissingEvent, Tally,
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 
-use self::{readers::Rebase, slot::Slot};
+use self::{dates::Dates, readers::Rebase, slot::Slot};
 use crate::{
     events::{self, Place, Stored},
     purging, timeline,
@@ -71,9 +71,9 @@ pub fn file(
     timeline: &mut Vec<TimelineEvent>,
     GapChanges { late, missing, found, is_join }: GapChanges,
 ) -> Filed {
-    let floor = (!late.is_empty()).then(|| purging::floor(txn, room)).flatten().map(|it| it.place);
+    let floor = (!late.is_empty()).then(|| purging::floor(txn, room)).flatten();
     let mut dropped = Vec::new();
-    let slots = choose_slots(txn, room, timeline, &late, &missing);
+    let slots = choose_slots(txn, server_name, room, timeline, &late, &missing);
     let is_behind_readers =
         !late.is_empty() && passing::is_behind_readers(txn, room, timeline, &missing, &slots);
     for id in found.iter().chain(late.iter().map(|event| &event.id)) {
@@ -86,7 +86,7 @@ pub fn file(
         |shown: &mut TimelineEvent| shown.backfill && slots.contains_key(&shown.event.id);
     for mut shown in timeline.extract_if(.., has_slot) {
         let slot = slots[&shown.event.id];
-        if Some(Place { commit: slot.commit, index: slot.start }) < floor {
+        if floor.is_some_and(|floor| floor.covers(slot.commit, slot.start)) {
             if !events::is_stored(txn, room, &shown.event.id) {
                 dropped.push(shown.event.id.clone());
             }
@@ -119,6 +119,7 @@ pub fn file(
 /// The rule. A hidden event gets a slot too, so that its parents and children are kept apart.
 fn choose_slots<'a>(
     rows: &Rows,
+    server_name: &ServerName,
     room: &RoomId,
     timeline: &[TimelineEvent],
     late: &'a [LateEvent],
@@ -130,7 +131,8 @@ fn choose_slots<'a>(
     let live = HashSet::from_iter(live(timeline).map(|event| &event.id));
     let floors = floors(rows, room, &live, late);
     let memberships = after_memberships(rows, room, late);
-    let (mut open, dates) = (holes::deepest_of_each_gap(rows, room), dates(late));
+    let (mut open, written) = (holes::deepest_of_each_gap(rows, room), written_ms(late));
+    let mut dates = Dates::new(rows, server_name, room);
     let depth = missing.iter().filter(|it| live.contains(&it.cited_by)).map(|it| it.depth).max();
     let (slot, seen_ms) = (Slot::end_of_gap(THIS_COMMIT), u64::MAX);
     open.extend(depth.map(|depth| holes::Deepest { slot, depth, seen_ms }));
@@ -141,19 +143,32 @@ fn choose_slots<'a>(
         let is_credible =
             |slot: &Slot| descendant.is_none_or(|it| it.index < 0 || *slot <= Slot::before(it));
         let earliest = memberships.get(&event.id).copied().filter(is_credible);
-        let floor = floors.get(&event.id).copied().max(earliest);
-        let hole = open.iter().find(|hole| {
-            hole.depth > event.depth && hole.seen_ms >= dates[&event.id] && Some(hole.slot) > floor
-        });
-        let ceilings = [
-            hole.map(|hole| hole.slot),
+        let written_ms = written[&event.id];
+        let before_descendants = [
             descendant.map(Slot::before),
             holes::bound_of(rows, room, &event.id),
             earliest_children.get(&event.id).copied(),
         ];
-        let ceilings = ceilings.into_iter().flatten().filter(|slot| Some(*slot) >= earliest);
-        let Some(ceiling) = ceilings.min() else { continue };
-        let slot = Slot::between(floor, ceiling, event.depth);
+        let from = |earliest: Option<Slot>, dates: &mut Dates| {
+            let floor = floors.get(&event.id).copied().max(earliest);
+            let known = before_descendants.into_iter().flatten();
+            let known = known.filter(|slot| Some(*slot) >= earliest).min();
+            let last_gap = known.map_or(THIS_COMMIT, |slot| slot.commit);
+            let hole = open.iter().find(|holes::Deepest { slot, depth, seen_ms }| {
+                *depth > event.depth
+                    && *seen_ms >= written_ms
+                    && Some(*slot) > floor
+                    && (slot.commit >= last_gap || dates.allow_guess(slot.commit, written_ms))
+            });
+            let ceiling = known.into_iter().chain(hole.map(|hole| hole.slot)).min()?;
+            Some(Slot::between(floor, ceiling, event.depth))
+        };
+        let slot =
+            from(earliest, &mut dates).and_then(|slot| match dates.spare(slot, written_ms) {
+                Some(unpurged) => from(earliest.max(Some(unpurged)), &mut dates),
+                None => Some(slot),
+            });
+        let Some(slot) = slot else { continue };
         slots.insert(&event.id, slot);
         for parent in &event.parents {
             let earliest = earliest_children.entry(parent).or_insert(slot);
@@ -168,7 +183,7 @@ fn live(timeline: &[TimelineEvent]) -> impl Iterator<Item = &Event> {
 }
 
 /// When each late event was written: no earlier than its ancestors, so a backdated one takes none along.
-fn dates(late: &[LateEvent]) -> HashMap<&OwnedEventId, u64> {
+fn written_ms(late: &[LateEvent]) -> HashMap<&OwnedEventId, u64> {
     let mut dates = HashMap::new();
     for event in late {
         let inherited = event.parents.iter().filter_map(|id| dates.get(id).copied());

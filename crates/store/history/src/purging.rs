@@ -4,7 +4,7 @@
 //! which deletes what it passes, so nothing is ever hidden but still stored. Up to the floor:
 //!
 //! - no event is listed, relates to another or is unread;
-//! - messages have no row, and a late event that belongs there gets none;
+//! - messages have no row, and a late event that belongs there gets none if it is as old;
 //! - state events and deltas stay, so that any token still gets exact state;
 //! - holes stay, since the graph tells a replay from news by them, but no client has one filled.
 //!
@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{CommitNo, Cursor, Event, RoomCommit, StateKey, Tally, TimelineEvent};
+use halyard_model::{Added, CommitNo, Cursor, Event, RoomCommit, StateKey, Tally, TimelineEvent};
 use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{history::Entry, purging::RETENTION};
 use ruma::{OwnedRoomId, RoomId};
@@ -40,6 +40,8 @@ pub struct Floor {
     pub tally: Tally,
     /// The commit with which the timeline once began.
     first: CommitNo,
+    /// The latest date that any purge of the room has counted as old.
+    pub old_upto_ms: Added<u64, 8>,
 }
 
 pub fn floor(rows: &Rows, room: &RoomId) -> Option<Floor> {
@@ -62,6 +64,10 @@ pub fn retention_setting(rows: &Rows, room: &RoomId) -> Option<Arc<Event>> {
 }
 
 impl Floor {
+    pub fn covers(self, commit: CommitNo, index: i64) -> bool {
+        Place { commit, index } < self.place
+    }
+
     /// For a range that ends at `before` and reaches below the floor.
     pub fn stub(self, view: &View, before: Cursor) -> Entry {
         let last = Cursor { index: before.index.saturating_sub(1), ..before };
@@ -79,8 +85,8 @@ pub fn fill_if_purged(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     }
 }
 
-/// The timeline from its start, for as long as `is_old` holds of each event's place and date. Where
-/// it cannot say, the next event decides.
+/// The timeline from its start, for as long as `is_old` holds of each event's [arrival](timeline::arrival)
+/// and date. Where it cannot say, the next event decides.
 fn oldest(
     rows: &Rows,
     room: &RoomId,
@@ -92,7 +98,8 @@ fn oldest(
         let mut run = Vec::new();
         loop {
             let event = events.next()?;
-            let verdict = is_old(event.place, event.shown.event.origin_server_ts);
+            let arrival = timeline::arrival(rows, room, event.place);
+            let verdict = is_old(arrival, event.shown.event.origin_server_ts);
             if run.len() < EVENTS_A_STEP {
                 run.push(event);
             }
@@ -134,13 +141,22 @@ impl PurgeStep {
         lasting.take(EVENTS_A_STEP).collect()
     }
 
-    pub fn commit(self, txn: &mut Txn, room: &RoomId) {
+    /// `old_upto_ms` is the latest date that this purge counts as old, if it goes by dates.
+    pub fn commit(self, txn: &mut Txn, room: &RoomId, old_upto_ms: Option<u64>) {
         let Some(last) = self.0.last() else { return };
         let (from, earlier) = (self.0[0].place, floor(txn, room));
         let (was, first) =
             earlier.map_or((Tally::default(), from.commit), |it| (it.tally, it.first));
         let last_live = self.0.iter().rfind(|it| it.place.index >= 0);
-        let floor = Floor { place: last.place, tally: last_live.map_or(was, |it| it.tally), first };
+        let old_upto_ms = old_upto_ms.max(earlier.and_then(|it| it.old_upto_ms.into_inner()));
+        let floor = Floor {
+            place: last.place,
+            tally: last_live.map_or(was, |it| it.tally),
+            first,
+            old_upto_ms: old_upto_ms
+                .map(|it| Added::if_allowed(txn.format(), it))
+                .unwrap_or_default(),
+        };
         self.0.iter().for_each(|stored| timeline::unlist(txn, room, stored));
         self.messages().for_each(|message| events::delete(txn, room, &message.id));
         timeline::delete_runs(txn, room, from, floor.place);

@@ -11,7 +11,7 @@ use halyard_protocol::{
     history::{Changes, ReadChanges, ReadDeltas, ReadPresent, ReadState, State},
 };
 use itertools::Itertools;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{alerts, deferring::defer, events, hide_erased, members::is_present, totals};
@@ -257,6 +257,34 @@ pub fn former_memberships<'a>(
     let deltas = DELTAS.range(rows, between(room, after, upto)).flat_map(|row| row.value);
     deltas.filter(|delta| delta.key.is_member()).filter_map(|StoredDelta { key, old, .. }| {
         Some((UserId::parse(key.key).ok()?, old.and_then(|old| old.membership)))
+    })
+}
+
+/// A change of the member event of one of our users.
+pub struct LocalMove {
+    pub commit: CommitNo,
+    pub user: OwnedUserId,
+    pub from: Option<Membership>,
+    pub to: Option<Membership>,
+    /// The later of the two events' dates, since a merge can bring back an old event or none.
+    pub written_ms: u64,
+}
+
+/// Those of the commits in `(after, upto]`.
+pub fn local_moves<'a>(
+    rows: &'a Rows,
+    ours: &'a ServerName,
+    room: &'a RoomId,
+    after: CommitNo,
+    upto: CommitNo,
+) -> impl DoubleEndedIterator<Item = LocalMove> {
+    let members = deltas(rows, room, after, upto).filter(|(_, delta)| delta.key.is_member());
+    members.filter_map(move |(commit, StoredDelta { key, old, new })| {
+        let user = UserId::parse(key.key).ok().filter(|user| user.server_name() == ours)?;
+        let new = new.and_then(|id| events::event_if_held(rows, room, &id));
+        let (from, old_ms) = old.map_or((None, 0), |it| (it.membership, it.origin_server_ts));
+        let (to, new_ms) = new.map_or((None, 0), |it| (it.membership, it.origin_server_ts));
+        Some(LocalMove { commit, user, from, to, written_ms: old_ms.max(new_ms) })
     })
 }
 

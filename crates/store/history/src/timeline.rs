@@ -139,6 +139,12 @@ pub fn last_run_in(
     Some(TIMELINE.range(rows, (room, commit, start)..(room, commit, end)).next_back()?.key.2)
 }
 
+/// A place with the commit that listed its event, which for one in a gap may be much later than its own.
+pub fn arrival(rows: &Rows, room: &RoomId, place: Place) -> Place {
+    let listed = (place.index < 0).then(|| TIMELINE.stamp(rows, (room, place.commit, place.index)));
+    Place { commit: listed.flatten().unwrap_or(place.commit), ..place }
+}
+
 /// A redaction removes `m.relates_to`, so the event stops being anyone's child.
 pub fn drop_relation(txn: &mut Txn, room: &RoomId, stored: &Stored) {
     let Some(Relation { rel_type, event_id }) = relation(&stored.shown.event) else { return };

@@ -98,7 +98,7 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
         RoomStep::Unlist(count) => {
             let met = &Cell::new(0);
             PurgeStep::next(turn.txn, &room, |_, _| Some(met.replace(met.get() + 1) < count))
-                .commit(turn.txn, &room);
+                .commit(turn.txn, &room, None);
             Ok(())
         }
         RoomStep::Sent(requests) => {

@@ -29,8 +29,8 @@ use halyard_protocol::purging::{
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
-use self::age::IsOld;
 pub use self::age::has_run_for;
+use self::age::{Age, IsOld};
 use crate::{
     command, errands, nodes,
     shutting::{evict, is_blocked},
@@ -103,14 +103,14 @@ fn progress(rows: &Rows, room: &RoomId) -> Progress {
 fn find_expired(view: &View, FindExpired { policy, after }: FindExpired) -> Result<Expired> {
     let rooms = Vec::from_iter(view.rooms(after.as_deref()).take(ROOMS_A_PAGE));
     let is_due = |room: &OwnedRoomId| {
-        has_expired(view, room, policy).is_some_and(|is_old| PurgeStep::is_due(view, room, is_old))
+        has_expired(view, room, policy).is_some_and(|age| PurgeStep::is_due(view, room, age.is_old))
     };
     let next = rooms.get(ROOMS_A_PAGE - 1).cloned();
     let rooms = Added::new(rooms.into_iter().filter(is_due).collect());
     Ok(Expired { purges: Vec::new(), next, rooms })
 }
 
-fn has_expired(rows: &Rows, room: &RoomId, policy: Policy) -> Option<impl IsOld + use<>> {
+fn has_expired(rows: &Rows, room: &RoomId, policy: Policy) -> Option<Age<impl IsOld + use<>>> {
     let lifetime_ms =
         policy.lifetime_ms(halyard_history::retention_setting(rows, room).as_deref())?;
     age::has_outlived(rows, lifetime_ms, crate::moving::last_commit(rows, room))
@@ -121,13 +121,13 @@ fn expire(
     txn: &mut Txn,
     ExpireHistory { room, policy }: ExpireHistory,
 ) -> Result<bool> {
-    let Some(is_old) = has_expired(txn, &room, policy) else { return Ok(false) };
+    let Some(age) = has_expired(txn, &room, policy) else { return Ok(false) };
     let mut turn = Turn::new(server, txn, &room);
     let head = turn.head().cloned().ok_or_else(unknown_room)?;
     turn.forget_messages();
     drop(turn);
     let mut purge = PURGES.get(txn, &room).unwrap_or_default();
-    let is_more_left = delete_oldest(txn, &room, &head, &mut purge, is_old);
+    let is_more_left = delete_oldest(txn, &room, &head, &mut purge, age);
     if !is_more_left {
         free_space(txn, &mut purge);
     }
@@ -197,9 +197,9 @@ pub fn step(
     turn.forget_messages();
     drop(turn);
 
-    let is_old = age::is_before(txn, purge.before_ms, now_ms());
+    let age = age::is_before(txn, purge.before_ms, now_ms());
     purge.progress.is_under_way = has_evicted
-        || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge, is_old))
+        || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge, age))
         || blank_state(server, txn, room, &head, &mut purge)?;
     if purge.progress.is_under_way {
         txn.enqueue(&GoOnPurging(room.into()));
@@ -219,7 +219,7 @@ fn delete_oldest(
     room: &RoomId,
     head: &Head,
     purge: &mut Purge,
-    is_old: impl IsOld,
+    Age { is_old, before_ms }: Age<impl IsOld>,
 ) -> bool {
     let step = PurgeStep::next(txn, room, is_old);
     let remnants = step.remnants(txn, room);
@@ -235,7 +235,7 @@ fn delete_oldest(
         purge.progress.bytes += bytes;
         purge.progress.messages += 1;
     }
-    step.commit(txn, room);
+    step.commit(txn, room, before_ms.checked_sub(1));
     sweep_unlisted(txn, room, head, purge, is_old) | PurgeStep::is_due(txn, room, is_old)
 }
 

@@ -181,3 +181,61 @@ async fn fetched_history_comes_with_the_state_of_its_own_time() -> Result<()> {
     }
     Ok(())
 }
+
+fn visibility(value: &str) -> Draft {
+    Draft::state(FAY, "m.room.history_visibility", "", json!({ "history_visibility": value }))
+}
+
+/// Bob joins after Alice, and so after the gap that the message is listed in.
+#[tokio::test]
+async fn a_fetched_message_has_the_membership_of_its_time_and_not_the_present_one() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, bob) =
+        (s.far.create_room(FAY, "12", "public")?, s.server.homeserver.register("bob").await?);
+    s.far.build(&room, visibility("invited")).await?;
+    s.far.build(&room, Draft::member(FAY, &bob.user_id, "invite")).await?;
+    let said = s.far.build(&room, Draft::message(FAY, "while invited")).await?;
+    s.far.build(&room, Draft::member(FAY, &bob.user_id, "leave")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    bob.join_via(&room, s.far.name()).await?;
+    assert_eq!(history(&bob, &room, 50).await?, ["while invited"]);
+    let shown = bob.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&said))).await?;
+    assert_eq!(shown["unsigned"]["membership"], "invite");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_sticky_event_in_a_gap_shows_a_later_joiner_no_state_of_its_time() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, bob) =
+        (s.far.create_room(FAY, "12", "public")?, s.server.homeserver.register("bob").await?);
+    let profile = |name| {
+        Draft::state(
+            FAY,
+            "m.room.member",
+            FAY,
+            json!({ "membership": "join", "displayname": name }),
+        )
+    };
+    s.far.build(&room, visibility("joined")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    s.far.send(&room, profile("secret")).await?;
+    let call = Draft { sticky_ms: Some(3_600_000), ..Draft::message(FAY, "call") };
+    let call = s.far.build(&room, call).await?;
+    s.far.set_hidden(&room, &call, true)?;
+    s.far.send(&room, Draft::message(FAY, "child")).await?;
+    s.far.set_hidden(&room, &call, false)?;
+    assert_eq!(history(&s.alice, &room, 50).await?, ["call", "child"]);
+    s.far.send(&room, profile("Fay")).await?;
+    bob.join_via(&room, s.far.name()).await?;
+
+    let (room, lazy) = (escape(&room), escape(r#"{"lazy_load_members":true}"#));
+    let context = format!("/rooms/{room}/context/{}?limit=0", escape(&call));
+    assert!(s.alice.get(&context).await?["state"].to_string().contains("secret"));
+    let page = format!("/rooms/{room}/messages?dir=f&limit=7&filter={lazy}");
+    for path in [format!("{context}&filter={lazy}"), context, page] {
+        let answer = bob.get(&path).await?.to_string();
+        assert!(answer.contains(&call) && !answer.contains("secret"), "{path}: {answer}");
+    }
+    Ok(())
+}

@@ -19,7 +19,7 @@ type Holes = Table<(OwnedRoomId, CommitNo, i64, OwnedEventId), u64>;
 const HOLES: Holes = Table::new(TableNo::Holes).undoable();
 /// For a parent that is missing or hidden, its earliest child's slot.
 const BOUNDS: Table<(OwnedRoomId, OwnedEventId), Slot> = Table::new(TableNo::ParentBounds);
-/// When each gap opened. The one before a join has no date.
+/// When each gap opened. The one before a join goes by [that join's date](super::dates).
 const DATES: Table<(OwnedRoomId, CommitNo), u64> = Table::new(TableNo::GapDates);
 
 /// Any server in a room can make holes, and those past this many order nothing but their own parents.
@@ -105,6 +105,10 @@ pub(super) fn date_this_gap(txn: &mut Txn, room: &RoomId, written_ms: u64) {
     DATES.put(txn, (room, THIS_COMMIT), &written_ms.clamp(now, now + MAX_CLOCK_LEAD_MS));
 }
 
+pub(super) fn date_of(rows: &Rows, room: &RoomId, gap: CommitNo) -> Option<u64> {
+    DATES.get(rows, (room, gap))
+}
+
 /// The deepest holes of one gap.
 pub(super) struct Deepest {
     /// The last that has one.
@@ -123,7 +127,7 @@ pub(super) fn deepest_of_each_gap(rows: &Rows, room: &RoomId) -> Vec<Deepest> {
     let dated = |(slot, depth): (Slot, u64)| Deepest {
         slot,
         depth,
-        seen_ms: DATES.get(rows, (room, slot.commit)).unwrap_or(u64::MAX),
+        seen_ms: date_of(rows, room, slot.commit).unwrap_or(u64::MAX),
     };
     deepest.take(MAX_GAPS_COMPARED).map(dated).collect()
 }

@@ -16,7 +16,7 @@ use halyard_protocol::gaps::{PassHoles, ReadPassable};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
 use super::{Slots, holes, listing, slot::Slot};
-use crate::{events::Place, purging};
+use crate::purging;
 
 const PASSABLE: Table<(OwnedRoomId, OwnedEventId), ()> = Table::new(TableNo::PassedHoles);
 
@@ -55,12 +55,12 @@ pub(super) fn is_behind_readers(
     let listed = timeline.iter().filter(|it| it.backfill && it.event.redacts.is_none());
     let listed = listed.map(|it| &it.event.id).filter(|id| listing(rows, room, id).is_none());
     let orphans = missing.iter().map(|it| &it.cited_by).filter(|id| slots.contains_key(id));
-    let floor = purging::floor(rows, room).map(|floor| floor.place);
+    let floor = purging::floor(rows, room);
     // One without a slot stays in this commit, where sync passes over it.
     listed.chain(orphans).any(|id| {
         slots.get(id).is_none_or(|&slot @ Slot { commit, start: index }| {
             commit != THIS_COMMIT
-                && Some(Place { commit, index }) >= floor
+                && floor.is_none_or(|floor| !floor.covers(commit, index))
                 && holes::next_in_gap(rows, room, slot)
                     .all(|it| PASSABLE.contains(rows, (room, &it)))
         })

@@ -256,7 +256,7 @@ impl Play {
         let step = self.room.0.transact(room.as_str(), |txn| {
             let step = PurgeStep::next(txn, &room, |_, _| Some(true));
             let count = step.messages().count();
-            step.commit(txn, &room);
+            step.commit(txn, &room, None);
             Ok(count)
         });
         for said in &mut self.said[self.purged..][..step.unwrap()] {

@@ -19,9 +19,17 @@ const STARTS: Table<(u64,), u64> = Table::new(TableNo::EarliestStarts);
 const HOUR_MS: u64 = 3600 * 1000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 
-/// Of an event with this place and date. `None` is for one that goes with the next.
+/// Of an event with this arrival and date. `None` is for one that goes with the next.
 pub trait IsOld: Fn(Place, u64) -> Option<bool> + Copy {}
 impl<F: Fn(Place, u64) -> Option<bool> + Copy> IsOld for F {}
+
+/// What one purge deletes.
+#[derive(Clone, Copy)]
+pub struct Age<F> {
+    pub is_old: F,
+    /// An event that arrives later is old if it is dated before this.
+    pub before_ms: u64,
+}
 
 fn running_ms(rows: &Rows) -> Option<u64> {
     Some(NOTES.scan(rows, ()).next_back()?.key.0)
@@ -67,28 +75,33 @@ pub fn has_outlived(
     rows: &Rows,
     lifetime_ms: u64,
     moved: Option<CommitNo>,
-) -> Option<impl IsOld + use<>> {
-    let before_ms = counted_ms(rows, lifetime_ms)?.saturating_sub(lifetime_ms);
+) -> Option<Age<impl IsOld + use<>>> {
+    let now_ms = counted_ms(rows, lifetime_ms)?;
+    let before_ms = now_ms.saturating_sub(lifetime_ms);
     let came_by = note_before(rows, lifetime_ms).map(|(_, commit)| commit);
     let uncounted = NOTES.scan(rows, ()).next().map(|row| row.commit).max(moved);
-    Some(move |place: Place, written_ms: u64| {
+    let is_old = move |place: Place, written_ms: u64| {
         let is_dated = place.index < 0 || Some(place.commit) <= uncounted;
-        Some(Some(place.commit) <= came_by || (is_dated && written_ms < before_ms))
-    })
+        let is_old = Some(place.commit) <= came_by || (is_dated && written_ms < before_ms);
+        // Fetched history that is dated far ahead must not give all after it another lifetime.
+        (is_old || place.index >= 0 || written_ms < now_ms + DAY_MS).then_some(is_old)
+    };
+    Some(Age { is_old, before_ms })
 }
 
 /// Whether an event was written, or had reached us, before a date that an operator named. History is
 /// purged in order, so one that is dated over a day ahead must not keep all later ones.
-pub fn is_before(rows: &Rows, time_ms: u64, now_ms: u64) -> impl IsOld + use<> {
+pub fn is_before(rows: &Rows, time_ms: u64, now_ms: u64) -> Age<impl IsOld + use<>> {
     // A note must be that old by its date and by the count, which is up to an hour behind.
     let ago_ms = (now_ms + 1).checked_sub(time_ms).map(|it| it.saturating_sub(HOUR_MS));
     let then_ms = running_ms(rows).zip(ago_ms).map_or(0, |(now, ago)| now.saturating_sub(ago));
     let then = NOTES.range(rows, ..=(then_ms,)).rfind(|row| row.value < time_ms);
     let came_by = then.map(|row| row.commit);
-    move |place: Place, written_ms: u64| {
+    let is_old = move |place: Place, written_ms: u64| {
         let is_old = Some(place.commit) <= came_by || written_ms < time_ms;
         (is_old || written_ms < now_ms + DAY_MS).then_some(is_old)
-    }
+    };
+    Age { is_old, before_ms: time_ms.min(now_ms + 1) }
 }
 
 #[cfg(test)]
@@ -132,7 +145,7 @@ mod tests {
             count = CountTime { after_ms, waited_ms: DAY_MS };
             place = place.or((*day == 3).then_some(Place { commit, index }));
             let view = partition.view_at(partition.position());
-            let is_old = has_outlived(&view, ms(LIFETIME), None).unwrap();
+            let is_old = has_outlived(&view, ms(LIFETIME), None).unwrap().is_old;
             place.is_some_and(|place| is_old(place, ms(BEGAN + written) - 1) == Some(true))
         })
     }
@@ -167,7 +180,7 @@ mod tests {
         note(&mut partition, CountTime::default(), -3650);
         let view = partition.view_at(partition.position());
         for (date, now) in [(-30, 0), (-30, -3650), (-3680, -3650)] {
-            let is_old = is_before(&view, ms(BEGAN + date), ms(BEGAN + now));
+            let is_old = is_before(&view, ms(BEGAN + date), ms(BEGAN + now)).is_old;
             assert_ne!(is_old(Place { commit, index: 0 }, ms(BEGAN)), Some(true));
         }
     }

@@ -254,3 +254,63 @@ fn a_shut_room_leaves_the_directories_of_bridges_too() {
     scene.partition.write(ShutRoom::for_good(room)).unwrap();
     assert_eq!(scene.partition.read(networks).unwrap(), [""; 0]);
 }
+
+/// `old <- {two messages <- join, news} <- merge`, where the news comes last.
+fn with_news_on_an_old_branch(joined_ms: u64, written_ms: u64) -> (Scene, OwnedEventId) {
+    let mut scene = Scene::outside(V11);
+    let [old, ..] = ["old", "1", "2"].map(|body| scene.history.append(message(BOB, body)));
+    let join = scene.history.append_dated(member(ANN, ANN, "join"), joined_ms);
+    scene.receive(scene.history.join(&join));
+    let news = scene.history.add_dated(&[&old], message(BOB, "news"), written_ms);
+    let merge = scene.history.add_dated(&[&join, &news], message(BOB, "merge"), written_ms + 1);
+    scene.receive(scene.claiming(&merge, &merge));
+    (scene, news)
+}
+
+/// Before the finalize, a floor has no date.
+#[test]
+fn a_new_message_on_an_old_branch_outlives_an_earlier_purge_and_old_history_does_not() {
+    for is_finalized in [false, true] {
+        let (mut scene, news) = with_news_on_an_old_branch(1_000, 3_000);
+        if is_finalized {
+            scene.partition.finalize();
+        }
+        scene.purge_before(2_000);
+        scene.receive(scene.claiming(&news, &news));
+        let old = scene.history.parents(&news)[0].clone();
+        scene.backfill(scene.claiming(&old, &old));
+        assert_eq!(scene.all_listed(), [news, scene.history.last()]);
+    }
+}
+
+#[test]
+fn a_message_that_is_listed_in_an_old_gap_has_a_whole_lifetime() {
+    const MINUTE_MS: u64 = 60_000;
+    let (mut scene, news) = with_news_on_an_old_branch(now_ms() - MINUTE_MS, now_ms());
+    scene.partition.finalize();
+    let policy = Policy { default_ms: Some(60 * MINUTE_MS), min_ms: 1, max_ms: None };
+    let mut after_ms = 0;
+    let mut wait = |scene: &mut Scene, minutes| {
+        let count = CountTime { after_ms, waited_ms: minutes * MINUTE_MS };
+        after_ms = scene.partition.write(count).unwrap();
+        let room = scene.history.room.clone();
+        while scene.partition.write(ExpireHistory { room: room.clone(), policy }).unwrap() {}
+        scene.seen = scene.partition.position();
+    };
+    wait(&mut scene, 0);
+    wait(&mut scene, 50);
+    scene.receive(scene.claiming(&news, &news));
+    assert_eq!(scene.all_listed()[0], news);
+    wait(&mut scene, 20);
+    assert!(scene.listed_ids().contains(&news));
+    wait(&mut scene, 60);
+    assert_eq!(scene.listed_ids(), [].into());
+}
+
+#[test]
+fn a_message_that_is_written_long_after_our_join_keeps_no_old_history_from_a_purge() {
+    let (mut scene, news) = with_news_on_an_old_branch(1_000, now_ms() - 1_000);
+    scene.receive(scene.claiming(&news, &news));
+    scene.purge_before(2_000);
+    assert_eq!(scene.all_listed(), [news, scene.history.last()]);
+}

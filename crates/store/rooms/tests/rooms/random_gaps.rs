@@ -3,14 +3,15 @@
 
 use std::collections::{BinaryHeap, HashMap, HashSet};
 
-use halyard_model::{Cursor, Event, now_ms};
+use halyard_model::{Cursor, Event, Membership::Join, StateKey, now_ms};
 use halyard_protocol::{
+    Viewer,
     gaps::{Hole, ReadHoles},
-    history::{Entry, ReadTimeline},
+    history::{Entry, ReadTimeline, RoomOf},
     rooms::{FindUnknown, Moment, Source},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use ruma::RoomVersionId::V11;
+use ruma::{RoomVersionId::V11, UserId};
 
 use crate::*;
 
@@ -64,18 +65,18 @@ impl Play {
         event
     }
 
-    /// Ann joins on one of the tips, or on all if she `stays`. Otherwise she soon leaves.
-    fn visit(&mut self, stays: bool) {
+    /// A user joins on one of the tips, or on all if she `stays`. Otherwise she soon leaves.
+    fn visit(&mut self, user: &str, stays: bool) {
         let others = self.tips.split_off(if stays { self.tips.len() } else { 1 });
         let since = self.scene.history.events.len();
-        let join = self.scene.history.add(&Vec::from_iter(&self.tips), member(ANN, ANN, "join"));
+        let join = self.scene.history.add(&Vec::from_iter(&self.tips), member(user, user, "join"));
         self.scene.receive(self.scene.history.join(&join));
         self.tips = vec![join];
         for _ in 0..self.rng.random_range(0..6) {
             let event = self.grow(since);
             self.scene.push(&[&event]);
         }
-        let last = if stays { message(BOB, "last") } else { member(ANN, ANN, "leave") };
+        let last = if stays { message(BOB, "last") } else { member(user, user, "leave") };
         let last = self.scene.history.add(&Vec::from_iter(&self.tips), last);
         self.scene.push(&[&last]);
         self.tips = [vec![last], others].concat();
@@ -185,7 +186,8 @@ impl Play {
     }
 }
 
-fn after_three_visits(seed: u64) -> Play {
+/// The first two are Ann's.
+fn after_three_visits(seed: u64, last: &str) -> Play {
     let mut play = Play::new(seed);
     let first_fork = play.scene.history.events.len() - 1;
     for stays in [false, false, true] {
@@ -194,7 +196,7 @@ fn after_three_visits(seed: u64) -> Play {
             play.grow(first_fork);
         }
         play.prefer_tip_after(&left);
-        play.visit(stays);
+        play.visit(if stays { last } else { ANN }, stays);
     }
     play
 }
@@ -203,7 +205,7 @@ fn after_three_visits(seed: u64) -> Play {
 fn parents_precede_children_and_no_client_skips_anything_in_whatever_order_history_comes() {
     let seeds = std::env::var("HALYARD_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        let mut play = after_three_visits(seed);
+        let mut play = after_three_visits(seed, ANN);
 
         let pager = |backwards, at| Pager { backwards, at, seen: Vec::new() };
         let mut paging = vec![pager(true, play.end()), pager(true, play.end())];
@@ -255,7 +257,7 @@ fn nothing_is_fetched_or_listed_below_a_purge_in_whatever_order_history_comes() 
     let seeds = std::env::var("HALYARD_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
     let mut purged = 0;
     for seed in 0..seeds {
-        let (mut play, mut gone) = (after_three_visits(seed), HashSet::new());
+        let (mut play, mut gone) = (after_three_visits(seed, ANN), HashSet::new());
         let listed = |play: &Play| {
             let all = play.read(Cursor::START, play.end(), false, u32::MAX);
             HashSet::<_>::from_iter(all.into_iter().map(|entry| entry.event.event.id.clone()))
@@ -284,6 +286,66 @@ fn nothing_is_fetched_or_listed_below_a_purge_in_whatever_order_history_comes() 
         purged += gone.len() as u64;
     }
     assert!(purged > 10 * seeds);
+}
+
+impl Play {
+    fn written_ms(&self, event: &OwnedEventId) -> u64 {
+        self.scene.history.signed(event).pdu.parse::<Moment>().unwrap().origin_server_ts
+    }
+}
+
+#[test]
+fn a_purge_takes_nothing_newer_than_its_date_however_old_a_branch_brings_it() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut play = after_three_visits(seed, ANN);
+        let any = play.scene.history.events.choose(&mut play.rng).unwrap().clone();
+        let before_ms = play.written_ms(&any);
+        for _ in 0..play.rng.random_range(0..4) {
+            play.fill_a_hole();
+        }
+        play.scene.purge_before(before_ms);
+        // Some of it is behind holes that the purge has passed.
+        for id in play.scene.history.events.clone().iter().rev() {
+            play.page_from(id, Source::Backfill);
+        }
+        let listed = play.scene.all_listed();
+        for id in play.scene.history.events.iter().filter(|id| !play.hidden.contains(*id)) {
+            let is_redaction = play.scene.history.signed(id).pdu.as_str().contains("redacts");
+            let is_old = play.written_ms(id) < before_ms;
+            assert!(is_old || is_redaction || listed.contains(id), "seed {seed}: {id}");
+        }
+    }
+}
+
+#[test]
+fn a_former_member_reads_all_that_led_to_her_leave_and_no_later_event_of_an_old_branch() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut play = after_three_visits(seed, BEN);
+        while play.fill_a_hole().is_some() {}
+
+        let (history, user) = (&play.scene.history, UserId::parse(ANN).unwrap());
+        let standing = RoomOf { room: history.room.clone(), user: user.clone() };
+        let memberships = play.scene.partition.read(standing).unwrap().unwrap().memberships;
+        let viewer = Viewer { user: &user, memberships: &memberships };
+        let leave = history.events.iter().rfind(|id| history.sender(id) == ANN).unwrap();
+        let mut led_to_it = HashSet::from([leave]);
+        for id in history.events.iter().rev() {
+            if led_to_it.contains(id) {
+                led_to_it.extend(history.parents(id));
+            }
+        }
+        for entry in play.read(Cursor::START, play.end(), false, u32::MAX) {
+            let (id, key) = (&entry.event.event.id, StateKey::member(&user));
+            let then = history.field(history.state_before(id), &key, "membership");
+            let is_later = play.written_ms(id) > play.written_ms(leave);
+            match viewer.can_see(&entry) {
+                true => assert!(!is_later || then == Some(Join), "seed {seed}: {id} is shown"),
+                false => assert!(!led_to_it.contains(id), "seed {seed}: {id} is hidden"),
+            }
+        }
+    }
 }
 
 impl Play {

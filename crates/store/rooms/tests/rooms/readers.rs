@@ -1,7 +1,10 @@
 //! Who may read what, where another server's word is all that we have of a state.
 
 use halyard_graph::testing::member;
-use halyard_model::{Membership::Join, StateKey, Visibility};
+use halyard_model::{
+    Membership::{Join, Leave},
+    StateKey, Visibility,
+};
 use halyard_protocol::{history::ReadEvent, rooms::Walk};
 use ruma::RoomVersionId::V11;
 
@@ -255,4 +258,24 @@ fn state_that_enters_the_timeline_with_its_redaction_loses_its_content() {
     let commit = scene.push(&[&topic, &redaction]).unwrap();
     assert!(!format!("{commit:?}").contains("secret"));
     assert!(scene.is_redacted(&topic));
+}
+
+/// `base <- {Ben joins <- three messages <- kick, lost <- secret} <- merge`
+#[test]
+fn a_shallow_branch_shows_a_kicked_user_nothing_that_was_written_after_the_kick() {
+    let (mut scene, _) = Scene::joined(V11);
+    let base = scene.remote(visibility("joined"));
+    scene.remote(member(BEN, BEN, "join"));
+    ["1", "2", "3"].into_iter().for_each(|body| _ = scene.remote(message(ADMIN, body)));
+    let kick = scene.remote(member(ADMIN, BEN, "leave"));
+    scene.history.add(&[&base], message(BOB, "lost"));
+    let secret = scene.history.append(message(BOB, "secret"));
+    let merge = scene.history.add(&[&kick, &secret], message(ADMIN, "merge"));
+    scene.receive(scene.claiming(&merge, &merge));
+    scene.backfill(scene.claiming(&secret, &secret));
+
+    let query = ReadEvent { room: scene.history.room.clone(), event: secret };
+    let audience = scene.partition.read(query).unwrap().unwrap().event.audience;
+    assert!(audience.includes(ANN.try_into().unwrap(), Some(Join), false));
+    assert!(!audience.includes(BEN.try_into().unwrap(), Some(Leave), true));
 }
