@@ -158,7 +158,7 @@ async fn a_rejoin_is_put_off_while_its_leave_is_stuck_and_then_outlasts_the_room
     Ok(())
 }
 
-/// The host never learns of the leave, so its closing of the room lets that win here.
+/// The host never learns of the leave, so its closing of the room must not let that win here.
 #[tokio::test]
 async fn a_leave_that_is_refused_for_good_puts_off_only_one_rejoin() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
@@ -166,7 +166,7 @@ async fn a_leave_that_is_refused_for_good_puts_off_only_one_rejoin() -> Result<(
     s.alice.join_via(&room, s.far.name()).await?;
     assert_eq!(section(&s.alice, &room).await?, "join");
     s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
-    assert_eq!(section(&s.alice, &room).await?, "leave");
+    assert_eq!(section(&s.alice, &room).await?, "join");
     Ok(())
 }
 

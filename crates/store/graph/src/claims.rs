@@ -132,7 +132,7 @@ impl Graph<'_> {
         }
         let cited = Vec::from_iter(event.auth.iter().filter_map(|no| entry(&self.node(*no))));
         let corrected = self.forest.with(inherited, cited);
-        let state = self.resolve_with_tips(corrected)?;
+        let state = self.resolve_with_tips(corrected, |_| true)?;
         if self.check_as_news(event, state).is_err() {
             return Ok(None);
         }
@@ -206,7 +206,7 @@ impl Graph<'_> {
         event: &Node,
         before: State,
     ) -> Result<Option<State>> {
-        let resolved = self.resolve_with_tips(before)?;
+        let resolved = self.resolve_with_tips(before, |_| true)?;
         if self.check_as_news(event, resolved).is_err() {
             return Ok(None);
         }
@@ -238,11 +238,6 @@ impl Graph<'_> {
         self.resolutions.work += new.len();
         new.reverse();
         new
-    }
-
-    fn resolve_with_tips(&mut self, state: State) -> Result<State> {
-        self.resolutions.work += self.head.tips.len();
-        self.resolve(Vec::from_iter(self.head.tips.values().copied().chain([state])))
     }
 }
 

@@ -11,6 +11,7 @@ use std::{collections::BTreeSet, sync::LazyLock};
 
 use halyard_model::{Json, Membership, Result};
 use halyard_protocol::rooms::Draft;
+use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedUserId, ServerName, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +43,8 @@ impl Contested {
 }
 
 impl Head {
-    /// Whether other servers may differ from us until someone speaks, and one event would end that.
+    /// Whether other servers may differ from us until someone speaks, and one event would end that,
+    /// if the room [has sides](Graph::has_sides).
     pub fn awaits_merge(&self) -> bool {
         self.tips.len() <= MAX_PARENTS
             && self.is_forked()
@@ -102,6 +104,11 @@ impl Graph<'_> {
         self.cite_tips(safest.into_iter().chain(members).collect(), now_ms)
     }
 
+    /// Whether the tips that an event of ours would cite differ in state.
+    pub fn has_sides(&self) -> bool {
+        !self.live_tips().map(|(_, state)| state).all_equal()
+    }
+
     /// Another server's empty event has merged only what that server has.
     pub fn is_silent_since(&self, known: EventNo) -> bool {
         let since = known + 1..=self.head.last_event;
@@ -112,7 +119,7 @@ impl Graph<'_> {
     }
 
     pub fn own_tips(&self) -> Vec<OwnedEventId> {
-        let tips = self.head.tips.keys().rev().take(MAX_PARENTS).map(|no| self.node(*no));
+        let tips = self.live_tips().rev().take(MAX_PARENTS).map(|(no, _)| self.node(*no));
         let own = tips.filter(|it| self.is_local(&it.pdu.fields.sender) && !it.is_purged());
         own.map(|it| it.id().clone()).collect()
     }
@@ -151,7 +158,7 @@ impl Graph<'_> {
         let is_joined = |state, slot| self.membership_at(state, slot) == Some(Membership::Join);
         let mut slots = self.storage.member_slots(&self.server.identity.server_name);
         slots.sort_unstable();
-        slots.retain(|slot| self.head.tips.values().all(|state| is_joined(*state, *slot)));
+        slots.retain(|slot| self.live_tips().all(|(_, state)| is_joined(*state, *slot)));
         let members = slots.into_iter().take(AT_MOST).filter_map(|slot| {
             Some(self.at_slot(self.head.current, slot)?.pdu.member()?.to_owned())
         });

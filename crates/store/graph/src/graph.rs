@@ -198,6 +198,7 @@ impl<'a> Graph<'a> {
         self.seal_turn();
         let is_ours = self.placed.iter().any(|it| it.ours);
         react(&mut self)?;
+        self.uphold_visibility();
         let change = Change { is_ours, ..self.describe_change()? };
         self.causes.retain(|_, cause| *cause != 0);
         let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();

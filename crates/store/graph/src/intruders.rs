@@ -104,7 +104,7 @@ impl Graph<'_> {
         successors(Some(entry.clone()), inviter).find_map(|entry| {
             let (join, invite) = self.start_of_stay(&entry);
             let was_taken = join.iter().chain(&invite).any(|it| self.was_tip(it));
-            self.door_passed_by(&*invite.or(join).filter(|_| !was_taken)?)
+            self.door_passed_by(&*invite.or(join).filter(|_| !was_taken)?, self.head.current)
         })
     }
 
@@ -115,16 +115,17 @@ impl Graph<'_> {
         (line().take_while(|it| it.is_join()).last(), earlier.filter(|it| is_invite(it)))
     }
 
-    /// A current event that forbids a way in, and does not follow it.
-    fn door_passed_by(&self, way_in: &Node) -> Option<Arc<Node>> {
+    /// An event of `state` that forbids a way in, and does not follow it.
+    pub(crate) fn door_passed_by(&self, way_in: &Node, state: State) -> Option<Arc<Node>> {
         let auth = self.auth_of(way_in);
         let follows = |state| {
             let held = way_in.slot.and_then(|slot| self.at_slot(state, slot));
             held.is_some_and(|it| self.memberships_up_to(it).any(|it| it.no == way_in.no))
         };
-        auth.iter().filter_map(|cited| self.at_slot(self.head.current, cited.slot?)).find(|door| {
+        auth.iter().filter_map(|cited| self.at_slot(state, cited.slot?)).find(|door| {
             let with_it = || [std::slice::from_ref(door), &auth].concat();
-            door.states.is_some_and(|it| !follows(it.before))
+            door.no != way_in.no
+                && door.states.is_some_and(|it| !follows(it.before))
                 && self.check_with(way_in, State::EMPTY, &with_it()).is_err()
         })
     }

@@ -56,8 +56,7 @@ impl Graph<'_> {
             return Ok(true);
         }
         let is_left = |tip: &EventNo| !parents.contains(tip) && !ancestors.contains(tip);
-        let left = self.head.tips.iter().filter(|(tip, _)| is_left(tip)).map(|(_, state)| *state);
-        let outcome = self.resolve(Vec::from_iter(left.chain([before])))?;
+        let outcome = self.resolve_with_tips(before, is_left)?;
         Ok(self.harms(event, present, outcome))
     }
 

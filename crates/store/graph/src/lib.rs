@@ -32,6 +32,7 @@ mod pdu;
 mod purged;
 mod receive;
 mod redaction;
+mod rejoin;
 mod resolver;
 mod restrictions;
 mod rules;

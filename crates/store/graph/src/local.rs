@@ -328,11 +328,11 @@ impl Graph<'_> {
             .unwrap_or(now_ms)
     }
 
-    /// All tips if they fit. Otherwise first those that hold the current auth events and history
+    /// All live tips if they fit. Otherwise first those that hold the current auth events and history
     /// visibility, without which the event could be refused at its own place or shown too widely,
     /// and then the newest.
     fn choose_parents(&self, auth_keys: &[StateKey]) -> Vec<Arc<Node>> {
-        let tips = || self.head.tips.iter().rev();
+        let tips = || self.live_tips().rev();
         let mut chosen = BTreeSet::new();
         if self.head.tips.len() > MAX_PARENTS {
             for slot in

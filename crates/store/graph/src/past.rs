@@ -4,22 +4,14 @@
 //! alone. So an event of the past gets its place and may be shown, but is never a tip. Its state
 //! counts once news cites it, or history shows it to be [a side of its own](crate::sides).
 
-use std::{
-    cell::{LazyCell, OnceCell},
-    sync::Arc,
-};
+use std::{cell::OnceCell, sync::Arc};
 
 use halyard_model::{Event, Membership, SignedEvent, StateKey};
 use halyard_protocol::{gaps::ReadPastState, rooms::Moment};
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedUserId};
 
-use crate::{
-    EventNo, Graph, Node, doubt::MAX_CHANGES_SEARCHED, pdu::Pdu, serve::authorises, storage::State,
-};
-
-/// How far back a rejoin looks for a waiting event that explains its state.
-const MAX_EVENTS_SEARCHED: usize = 1_000;
+use crate::{EventNo, Graph, Node, pdu::Pdu, storage::State};
 
 /// When the longest stay of a local user began, if one is joined.
 pub(crate) type JoinedAt = Option<Moment>;
@@ -115,7 +107,7 @@ impl Graph<'_> {
     pub(crate) fn precedes_our_join(&self, event: &Node, joined_at: &OnceCell<JoinedAt>) -> bool {
         joined_at
             .get_or_init(|| self.joined_at())
-            .is_some_and(|it| event.pdu.fields.depth < it.depth)
+            .is_some_and(|it| event.pdu.fields.depth < it.depth || event.pdu.moment().precedes(it))
     }
 
     pub(crate) fn was_written_before_our_join(
@@ -148,55 +140,6 @@ impl Graph<'_> {
 
     pub(crate) fn is_past(&self, event: &Node) -> bool {
         !self.head.tips.contains_key(&event.no) && self.caveats(event.id()).is_past
-    }
-
-    /// For a `join` that brings us into the room, on this `state`. We heard nothing after the event `known`,
-    /// so our old tips say nothing about the present.
-    pub(crate) fn enter_by(&mut self, join: &Node, state: State, known: EventNo) {
-        self.entry = Some(join.no);
-        if !self.takes_back_known_state(state, known) {
-            for tip in std::mem::take(&mut self.head.tips).into_keys() {
-                self.set_past(&self.node(tip), true);
-            }
-        }
-    }
-
-    /// Whether the state that a rejoin brings lacks a change that we knew of when we left.
-    fn takes_back_known_state(&self, state: State, known: EventNo) -> bool {
-        let changes = self.forest.diff(self.head.current, state).into_iter();
-        let mut taken_back =
-            changes.filter(|slot| slot.old != 0).filter(|slot| match self.node_if(slot.new) {
-                Some(new) if new.pdu.membership.is_some() => {
-                    self.memberships_up_to(new).all(|earlier| earlier.no != slot.old)
-                }
-                _ => slot.new <= known,
-            });
-        let waiting = LazyCell::new(|| {
-            let recent = (1..=known).rev().take(MAX_EVENTS_SEARCHED).map(|no| self.node(no));
-            let waiting = recent.filter(|it| it.is_waiting() && it.states.is_some());
-            Vec::from_iter(waiting.filter(|it| authorises(it)).take(MAX_CHANGES_SEARCHED))
-        });
-        taken_back.any(|slot| {
-            let is_out = !matches!(
-                self.membership_at(state, slot.key),
-                Some(Membership::Join | Membership::Invite)
-            );
-            !(is_out && self.may_be_undone(&self.node(slot.old), &waiting))
-        })
-    }
-
-    /// Whether an event is a way into the room that one of these `waiting` events forbids. If we kept our tips
-    /// for its sake, our next event would bring their state back on every server. A host gains nothing by a
-    /// forgery here, since it can as well make up a ban.
-    fn may_be_undone(&self, event: &Node, waiting: &[Arc<Node>]) -> bool {
-        let forbids = |change: &Arc<Node>| {
-            let auth = [vec![change.clone()], self.auth_of(event)].concat();
-            self.check_with(event, State::EMPTY, &auth).is_err()
-        };
-        matches!(
-            event.pdu.membership,
-            Some(Membership::Join | Membership::Invite | Membership::Knock)
-        ) && waiting.iter().any(forbids)
     }
 
     /// As in [`halyard_protocol::errands::ReadLocalMember`].

@@ -392,7 +392,7 @@ impl Graph<'_> {
         let is_join = matches!(intake.source, Source::RemoteJoin(_));
         self.has_rejoined |= is_join;
         if is_join && self.head.joined_local == 0 {
-            self.enter_by(event, footing.before, self.last_event_at_start);
+            self.enter_by(event, self.last_event_at_start)?;
         }
         self.add_caveat(event.id(), |caveats| {
             orphans = std::mem::take(&mut caveats.orphans);

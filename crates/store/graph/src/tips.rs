@@ -3,9 +3,12 @@
 //! A tip is an accepted event whose state no accepted descendant has taken in. A rejected, waiting
 //! or soft-failed event is never one, nor is one of the `past`, and their parents stay tips until an
 //! accepted event cites them. A descendant whose state is only claimed has taken in nothing: see
-//! `claims`. No tip is dropped for any other reason, except by a rejoin.
+//! `claims`. No tip is dropped for any other reason, except by a [rejoin](crate::rejoin).
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, btree_map::Range},
+    sync::Arc,
+};
 
 use halyard_model::Result;
 use ruma::OwnedEventId;
@@ -42,12 +45,33 @@ impl Graph<'_> {
     pub(crate) fn settle(&mut self) -> Result<()> {
         if self.resolutions.unsettled {
             self.resolutions.work += self.head.tips.len();
-            let states = distinct(self.head.tips.values().copied());
-            (self.head.current, self.head.last_resolved) =
-                self.resolve_near(states, self.head.current)?;
+            let states = distinct(self.live_tips().map(|(_, state)| *state));
+            let resolved;
+            (resolved, self.head.last_resolved) = self.resolve_near(states, self.head.current)?;
+            self.head.current = self.upholding(resolved);
+            if self.head.current == resolved {
+                self.end_tips_before(self.first_live_tip());
+            }
             self.resolutions.unsettled = false;
         }
         Ok(())
+    }
+
+    /// All but the [former](crate::rejoin) ones.
+    pub(crate) fn live_tips(&self) -> Range<'_, EventNo, State> {
+        self.head.tips.range(self.first_live_tip()..)
+    }
+
+    /// What current state would be if `state` took the place of the tips that are not `left`.
+    pub(crate) fn resolve_with_tips(
+        &mut self,
+        state: State,
+        is_left: impl Fn(&EventNo) -> bool,
+    ) -> Result<State> {
+        self.resolutions.work += self.head.tips.len();
+        let left = self.live_tips().filter(|(tip, _)| is_left(tip)).map(|(_, state)| *state);
+        let resolved = self.resolve(Vec::from_iter(left.chain([state])))?;
+        Ok(self.upholding(resolved))
     }
 
     fn resolve_near(
@@ -75,11 +99,15 @@ impl Graph<'_> {
 
     /// The head holds the result of an earlier turn's resolution, which need not be repeated.
     fn note_stored_resolution(&mut self) {
-        let Resolutions { results, unsettled, .. } = &mut self.resolutions;
-        if results.is_empty() && !*unsettled && self.head.tips.len() > 1 {
+        let Resolutions { results, unsettled, .. } = &self.resolutions;
+        if results.is_empty() && !unsettled && self.head.tips.len() > 1 && !self.has_former_tips() {
             let states = distinct(self.head.tips.values().copied());
-            results.insert(states, self.head.current);
+            self.resolutions.results.insert(states, self.head.current);
         }
+    }
+
+    pub(crate) fn has_former_tips(&self) -> bool {
+        self.first_live_tip() > 0
     }
 
     /// Stores a judged event with the state before it, or as an outlier if there is none.
@@ -109,10 +137,14 @@ impl Graph<'_> {
     /// Ends the tips among `replaced`, whose states `tip` has taken in, or an existing tip if none.
     pub(crate) fn advance_tips(&mut self, replaced: &[Arc<Node>], tip: Option<&Node>) {
         self.note_stored_resolution();
+        let first_live = self.first_live_tip();
         let removed = distinct(replaced.iter().filter_map(|tip| self.head.tips.remove(&tip.no)));
         let added = tip.map(|tip| tip.states.expect("only a placed event is a tip").after);
         self.head.tips.extend(tip.map(|tip| tip.no).zip(added));
-        if !self.resolutions.unsettled && removed != added.as_slice() {
+        if first_live > 0 || self.has_former_tips() {
+            let is_former = replaced.iter().map(|it| &**it).chain(tip).any(|it| it.no < first_live);
+            self.resolutions.unsettled |= is_former || removed != added.as_slice();
+        } else if !self.resolutions.unsettled && removed != added.as_slice() {
             let merge = added.filter(|_| removed.len() > 1);
             self.resolutions.unsettled = !merge.is_some_and(|it| self.keeps_conflict(&removed, it));
         }

@@ -37,7 +37,8 @@ impl Graph<'_> {
             return Vec::new();
         }
         let members = self.storage.member_slots(server);
-        let tips = self.head.tips.range(self.last_sealed(&members).max(after) + 1..).rev();
+        let after = self.last_sealed(&members).max(after);
+        let tips = self.live_tips().rev().take_while(|(tip, _)| **tip > after);
         let missed = tips.filter(|(tip, state)| {
             !self.has_member(**state, &members, Visibility::Joined)
                 || or_ours && self.is_local(&self.node(**tip).pdu.fields.sender)

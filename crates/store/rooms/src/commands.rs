@@ -207,6 +207,13 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
     }
     let room = receive.room.clone();
     let received = receive_events(server, txn, receive)?;
+    // What we know may undo a join that its host has taken.
+    if matches!(received, Received::Done { .. }) {
+        Turn::new(server, txn, &room).run(|graph| match graph.membership(user.as_str()) {
+            Some(Membership::Join) => Ok(()),
+            _ => Err(Error::forbidden("the room's current state does not allow the join")),
+        })?;
+    }
     // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
     halyard_history::note_rekeyed(txn, &room, &user);
     errands::end(txn, &Errand::new(&room, Task::Leave, user));

@@ -101,7 +101,9 @@ fn merge_if_silent(server: &Server, txn: &mut Txn, room: &RoomId) -> Result<()> 
     let Some(known) = FORKED.get(txn, (room,)) else { return Ok(()) };
     FORKED.delete(txn, (room,));
     let mut turn = Turn::new(server, txn, room);
-    let Some(head) = turn.head().filter(|head| head.awaits_merge()).cloned() else {
+    let head = turn.head().filter(|head| head.awaits_merge()).cloned();
+    let has_sides = head.is_some() && turn.run(|graph| Ok(graph.has_sides()))?;
+    let Some(head) = head.filter(|_| has_sides) else {
         return repeat_own_tips(server, &mut turn, room);
     };
     let rounds = halyard_history::servers(turn.txn, room).len().div_ceil(CITING_SERVERS);

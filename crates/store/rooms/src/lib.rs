@@ -23,6 +23,7 @@ mod purging;
 mod queries;
 mod redacted_state;
 mod redacting;
+mod rejoins;
 mod shut_out;
 mod shutting;
 mod tables;
@@ -56,6 +57,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     }));
     waiting::register(builder, &server);
     redacted_state::register(builder, &server);
+    rejoins::register(builder, &server);
     unsent::register(builder);
     let moved_to = server.clone();
     builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));

@@ -155,7 +155,7 @@ impl Graph<'_> {
             last = known;
             let ours = self.storage.member_slots(&self.server.identity.server_name);
             if is_entry || !self.has_member(self.head.current, &ours, Visibility::Joined) {
-                self.enter_by(event, states.before, known);
+                self.enter_by(event, known)?;
             }
         } else if !event.is_waiting() && !event.is_rejected() {
             let fails = !ground.is_corrected && self.check_against(event, states.before).is_err()

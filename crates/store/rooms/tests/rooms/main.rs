@@ -16,6 +16,7 @@ mod random_gaps;
 mod random_keys;
 mod readers;
 mod redacted_state;
+mod rejoins;
 mod remote;
 mod removal;
 mod serving;

@@ -302,7 +302,7 @@ fn an_event_stays_listed_although_its_senders_waiting_ban_came_first() {
 }
 
 /// `fork <- {Bob sets the topic, Cara demotes him} <- Ann is kicked <- she rejoins`. While the demotion waits,
-/// the host seems to have taken the topic back. A limit: we keep our old tip meanwhile, and would cite it.
+/// the host seems to have taken the topic back. A limit: we keep the topic meanwhile.
 #[test]
 fn a_rejoin_keeps_a_change_that_a_waiting_event_undid_until_the_key_comes() {
     let (mut scene, _) = Scene::joined(V11);
@@ -312,13 +312,15 @@ fn a_rejoin_keeps_a_change_that_a_waiting_event_undid_until_the_key_comes() {
     let demotion = scene.history.add(&[&fork], scene.history.power_levels(CARA, &[(CARA, 75)]));
     let kick = scene.history.add(&[&topic], member(ADMIN, ANN, "leave"));
     scene.history.add(&[&kick, &demotion], message(ADMIN, "merge"));
-    scene.history.append(scene.history.power_levels(ADMIN, &[]));
+    scene.history.append(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
     let rejoin = scene.history.append(member(ANN, ANN, "join"));
     scene.push_behind(&[&demotion, &kick], Credit::Unknown);
     scene.receive(without_keys(scene.history.join(&rejoin), Credit::Hosted, |id| *id == demotion));
-    assert_eq!(scene.tips().as_array().unwrap().len(), 2);
+    let has_topic =
+        |scene: &Scene| scene.synced_states().pop().unwrap().1.values().any(|it| *it == topic);
+    assert_eq!((has_topic(&scene), scene.tips()), (true, json!([rejoin])));
     scene.receive(scene.history.copies(&[&demotion]));
-    assert_eq!(scene.tips(), json!([rejoin]));
+    assert_eq!((has_topic(&scene), scene.tips()), (false, json!([rejoin])));
 }
 
 /// `fork <- {Cara speaks, Ben joins <- he leaves} <- merge`, and her message comes while he is there.

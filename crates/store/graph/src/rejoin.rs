@@ -1,0 +1,177 @@
+//! Keeps the host of a rejoin from taking back what we knew, without bringing back what is over.
+//!
+//! ```text
+//! fork <- topic <- we leave <- merge <- Dan joins <- the room closes <- we rejoin
+//!    ^--- its author is demoted --'
+//! ```
+//!
+//! The tips from before a rejoin are *former* tips. They may be its ancestors, and a resolution against
+//! an ancestor undoes later changes: here Dan's join. So they are never cited, and never resolved.
+//!
+//! They end at once, unless the rejoin's state lacks a value of theirs that nothing has
+//! [overruled](overruled). Current state then *upholds* that value, and leaves out what it forbids. No
+//! event's own state has it, so nothing stays of it once the key is set again, or a descendant or the
+//! fetched history has ended the tip.
+
+mod overruled;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use halyard_model::{Added, Membership, Result};
+
+use crate::{
+    Doubt, EventNo, Graph, Node,
+    doubt::MAX_CHANGES_SEARCHED,
+    graph::HISTORY_VISIBILITY,
+    storage::{State, Way},
+};
+
+struct Rejoin {
+    join: Arc<Node>,
+    /// After the join, on its host's word.
+    state: State,
+    /// The room's last event before it.
+    known: EventNo,
+}
+
+impl Graph<'_> {
+    /// For a `join` that brings us into the room, and is about to become a tip. We heard nothing after
+    /// the event `known`.
+    pub(crate) fn enter_by(&mut self, join: &Node, known: EventNo) -> Result<()> {
+        self.settle()?;
+        self.entry = Some(join.no);
+        let state = join.states.map_or(State::EMPTY, |it| it.after);
+        let rejoin = Rejoin { join: self.node(join.no), state, known };
+        if self.yield_to(&rejoin, self.head.current)? {
+            self.end_tips_before(EventNo::MAX);
+        }
+        Ok(())
+    }
+
+    /// For a room whose former tips a release up to 0.6.0 has resolved against the present.
+    pub fn mend_rejoin(&mut self) -> Result<()> {
+        let Some(rejoin) = self.rejoin_with_former_tips() else { return Ok(()) };
+        let former = Vec::from_iter(self.head.tips.range(..rejoin.join.no).map(|(_, it)| *it));
+        self.forget_resolutions();
+        let knew = self.resolve(former)?;
+        self.yield_to(&rejoin, knew)?;
+        // A turn that stores no event commits nothing.
+        self.store(Node::clone(&rejoin.join));
+        Ok(())
+    }
+
+    /// The tips with lower numbers than this are former tips.
+    pub(crate) fn first_live_tip(&self) -> EventNo {
+        let ends = self.head.tips.keys().next().zip(self.head.tips.keys().next_back());
+        let Some((oldest, newest)) = ends.filter(|_| self.head.tips.len() > 1) else { return 0 };
+        let entry = self.entry.or_else(|| self.storage.entry());
+        entry.filter(|entry| (oldest + 1..=*newest).contains(entry)).unwrap_or(0)
+    }
+
+    /// What current state becomes if the other tips resolve to `resolved`.
+    pub(crate) fn upholding(&mut self, resolved: State) -> State {
+        let Some(rejoin) = self.rejoin_with_former_tips() else { return resolved };
+        let current = self.head.current;
+        let changes = self.forest.diff(current, resolved);
+        self.resolutions.work += changes.len();
+        let (upheld, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(|slot| {
+            let mut former = self.head.tips.range(..rejoin.join.no);
+            let replaces = |new: Arc<Node>| self.check_as_news(&new, current).is_ok();
+            former.any(|(_, state)| self.forest.get(*state, slot.key) == slot.old)
+                && self.node_if(slot.old).is_some_and(|old| self.takes_back(&rejoin, &old))
+                && !(slot.new > rejoin.join.no && replaces(self.node(slot.new)))
+        });
+        if upheld.is_empty() {
+            return resolved;
+        }
+        let values = self.forest.with(State::EMPTY, upheld.iter().map(|it| (it.key, it.old)));
+        let forbidden = others.into_iter().filter(|slot| {
+            self.node_if(slot.new).is_some_and(|new| self.is_forbidden_by(values, new, &rejoin))
+        });
+        let kept = Vec::from_iter(upheld.into_iter().chain(forbidden).map(|it| (it.key, it.old)));
+        self.forest.with(resolved, kept)
+    }
+
+    pub(crate) fn end_tips_before(&mut self, first: EventNo) {
+        let later = self.head.tips.split_off(&first);
+        for tip in std::mem::replace(&mut self.head.tips, later).into_keys() {
+            self.set_past(&self.node(tip), true);
+        }
+    }
+
+    /// An event's own state does not have an upheld history visibility, which must still pick its readers.
+    pub(crate) fn uphold_visibility(&mut self) {
+        let setting = self.forest.get(self.head.current, HISTORY_VISIBILITY);
+        let mut former = self.head.tips.range(..self.first_live_tip());
+        if !former.any(|(_, state)| self.forest.get(*state, HISTORY_VISIBILITY) == setting) {
+            return;
+        }
+        let visibility = self.visibility(self.head.current);
+        for event in Vec::from_iter(self.placed.iter().map(|it| self.node(it.event))) {
+            let is_looser = event.states.is_some_and(|it| self.visibility(it.before) < visibility);
+            if is_looser && !self.is_past(&event) && self.doubt(event.id()).is_none() {
+                let doubt = Doubt { visibility, is_history: false, is_on_loan: Added::new(false) };
+                self.doubts.insert(event.id().clone(), doubt);
+            }
+        }
+    }
+
+    fn rejoin_with_former_tips(&self) -> Option<Rejoin> {
+        let join = self.node_if(self.first_live_tip())?;
+        let known = match self.ground(join.no).way {
+            Some(Way::Join { known, .. }) => known,
+            _ => *self.head.tips.range(..join.no).next_back()?.0,
+        };
+        Some(Rejoin { state: join.states?.after, join, known })
+    }
+
+    /// Takes those values out of current state which we `knew`, and which the rejoin lacks with good
+    /// reason. Returns whether it lacks no others.
+    fn yield_to(&mut self, rejoin: &Rejoin, knew: State) -> Result<bool> {
+        let changes = self.forest.diff(knew, rejoin.state).into_iter();
+        let values = changes.filter_map(|slot| self.node_if(slot.old));
+        let taken_back = Vec::from_iter(values.filter(|it| self.takes_back(rejoin, it)));
+        let overruled = self.overruled(rejoin, knew, &taken_back)?;
+        let slots = overruled.iter().filter(|it| self.is_current(it)).filter_map(|it| it.slot);
+        let yielded = Vec::from_iter(slots.map(|it| (it, self.forest.get(rejoin.state, it))));
+        self.head.current = self.forest.with(self.head.current, yielded);
+        self.resolutions.unsettled = true;
+        Ok(overruled.len() == taken_back.len())
+    }
+
+    /// Whether a rejoin's state has neither this value nor a later one. Only a ban stands in the way of
+    /// the join itself, since the host may never have got the user's leave.
+    fn takes_back(&self, rejoin: &Rejoin, value: &Node) -> bool {
+        let Some(held) = value.slot.and_then(|slot| self.at_slot(rejoin.state, slot)) else {
+            return true;
+        };
+        match value.pdu.membership {
+            Some(it) if held.no == rejoin.join.no && it != Membership::Ban => false,
+            Some(_) => self.memberships_up_to(held).all(|earlier| earlier.no != value.no),
+            None => held.no != value.no && held.no <= rejoin.known,
+        }
+    }
+
+    /// Whether these `values` forbid an event, or the joins and invites by which its user came in.
+    fn is_forbidden_by(&self, values: State, event: Arc<Node>, rejoin: &Rejoin) -> bool {
+        let is_way_in = |it: &Node| {
+            matches!(it.pdu.membership, Some(Membership::Join | Membership::Invite))
+                && it.no > rejoin.known
+        };
+        let mut pending = vec![event];
+        for _ in 0..MAX_CHANGES_SEARCHED {
+            let Some(event) = pending.pop() else { break };
+            if event.no == rejoin.join.no {
+                continue;
+            }
+            let auth = self.auth_of(&event);
+            if self.check_with(&event, values, &auth).is_err() {
+                return true;
+            }
+            pending.extend(auth.into_iter().filter(|it| is_way_in(&event) && is_way_in(it)));
+        }
+        false
+    }
+}

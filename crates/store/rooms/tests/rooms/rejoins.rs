@@ -1,0 +1,237 @@
+//! Rejoins of rooms that we last saw during a split, through honest hosts and through ones that leave things out.
+
+use halyard_graph::testing::WholeState;
+use halyard_model::{StateKey, Visibility};
+use halyard_protocol::errands::JoinRoom;
+use itertools::iproduct;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use ruma::RoomVersionId::{V2, V6, V10, V11, V12};
+
+use crate::{waiting::visibility, *};
+
+const CARA: &str = "@cara:c.test";
+const DAN: &str = "@dan:d.test";
+const OTHERS: [&str; 6] = [BOB, CARA, DAN, "@eve:e.test", "@fay:f.test", "@gus:g.test"];
+const VERSIONS: [RoomVersionId; 5] = [V2, V6, V10, V11, V12];
+
+fn rule(sender: &str, rule: &str) -> Draft {
+    setting(sender, "join_rules", json!({ "join_rule": rule }))
+}
+
+impl Scene {
+    fn shown_state(&self) -> WholeState {
+        self.synced_states().pop().unwrap().1
+    }
+
+    fn shows_member(&self, user: &str) -> Option<String> {
+        self.history.field(&self.shown_state(), &StateKey::member(user), "membership")
+    }
+
+    /// Ann is in a room where Bob and Cara are moderators.
+    fn moderated(version: RoomVersionId) -> (Self, OwnedEventId) {
+        let (mut scene, _) = Scene::joined(version);
+        scene.remote(member(CARA, CARA, "join"));
+        let levels = scene.remote(scene.history.power_levels(ADMIN, &[(BOB, 50), (CARA, 50)]));
+        (scene, levels)
+    }
+
+    fn invite_ann_back(&mut self, after: &OwnedEventId) -> OwnedEventId {
+        self.history.add(&[after], member(ADMIN, ANN, "invite"));
+        self.history.append(member(ANN, ANN, "join"))
+    }
+
+    /// Ann rejoins through a host that gives `key` the value `older`, or none.
+    fn rejoin_with(&mut self, key: StateKey, older: Option<OwnedEventId>) -> Result<OwnedEventId> {
+        let invite = self.history.append(member(ADMIN, ANN, "invite"));
+        let mut state = self.history.resolve([&invite]);
+        state.remove(&key);
+        state.extend(older.map(|it| (key, it)));
+        let join = self.history.add_claiming(&[&invite], member(ANN, ANN, "join"), state);
+        self.partition.write(self.history.join(&join))?;
+        self.commit();
+        Ok(join)
+    }
+
+    /// Adds up to `most` changes that the auth rules allow, in a line after `tip`.
+    fn play(&mut self, rng: &mut StdRng, tip: &OwnedEventId, most: usize) -> Vec<OwnedEventId> {
+        let mut line =
+            vec![self.history.add(&[tip], message(ADMIN, &rng.random::<u32>().to_string()))];
+        let length = rng.random_range(1..=most);
+        while line.len() <= length {
+            let [user, target] = [(); 2].map(|()| *OTHERS.choose(rng).unwrap());
+            let sender = if rng.random_bool(0.4) { ADMIN } else { user };
+            let draft = match rng.random_range(0..12) {
+                0..3 => member(user, user, "join"),
+                3 => member(user, user, "leave"),
+                4..7 => member(sender, target, ["invite", "leave", "ban"].choose(rng).unwrap()),
+                7 | 8 => self.history.power_levels(ADMIN, &[(user, 50), (target, 50)]),
+                9 => rule(sender, ["public", "invite"].choose(rng).unwrap()),
+                _ => setting(sender, "topic", json!({ "topic": rng.random::<u32>() })),
+            };
+            let event = self.history.add(&[&line[line.len() - 1]], draft);
+            line.extend((!self.history.is_rejected(&event)).then_some(event));
+        }
+        line
+    }
+}
+
+/// We see one side of a split and leave. We come back after the merge, or through the other side.
+#[test]
+fn after_any_split_a_rejoin_cites_nothing_older_and_ends_with_the_others_state() {
+    let (mut rooms, mut right_at_once) = (0, 0);
+    for (seed, version) in iproduct!(0..40, VERSIONS) {
+        let case = format!("seed {seed}, version {version}");
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut scene, fork) = Scene::moderated(version.clone());
+        let mut seen = scene.play(rng, &fork, 6);
+        seen.push(scene.history.add(&[&seen[seen.len() - 1]], member(ANN, ANN, "leave")));
+        scene.push(&Vec::from_iter(&seen));
+        let leave = scene.history.last();
+        let mut missed = scene.play(rng, &fork, 6);
+        let is_healed = seed % 4 > 0;
+        if is_healed {
+            let other = missed[missed.len() - 1].clone();
+            let merge = scene.history.add(&[&leave, &other], message(ADMIN, "merge"));
+            missed.push(merge.clone());
+            missed.extend(scene.play(rng, &merge, 10));
+        }
+        missed.push(scene.history.add(&[&missed[missed.len() - 1]], member(ADMIN, ANN, "leave")));
+        let rejoin = scene.invite_ann_back(&scene.history.last());
+        missed.extend(scene.history.parents(&rejoin).to_vec());
+        scene.receive(scene.history.join(&rejoin));
+        assert_eq!(scene.tips(), json!([rejoin]), "{case}");
+
+        let mut last = rejoin;
+        if is_healed {
+            rooms += 1;
+            right_at_once += u32::from(&scene.shown_state() == scene.history.state_after(&last));
+            scene.backfill(scene.history.push(&Vec::from_iter(&missed)));
+        }
+        // Where ids are no hashes, fetched history ends no tip.
+        if !is_healed || version == V2 {
+            last = scene.history.add(&[&last, &leave], message(ADMIN, "merge"));
+            scene.push(&[&last]);
+        }
+        assert_eq!(&scene.shown_state(), scene.history.state_after(&last), "{case}");
+    }
+    assert!(right_at_once * 10 >= rooms * 9, "{right_at_once} of {rooms}");
+}
+
+#[test]
+fn the_host_of_a_rejoin_takes_back_no_value_whatever_led_to_it() {
+    for (seed, version) in iproduct!(0..40, VERSIONS) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut scene, start) = Scene::moderated(version.clone());
+        let mut seen = scene.play(rng, &start, 12);
+        let earlier = scene.history.state_before(seen[1..].choose(rng).unwrap()).clone();
+        seen.push(scene.history.add(&[&seen[seen.len() - 1]], member(ANN, ANN, "leave")));
+        scene.push(&Vec::from_iter(&seen));
+        let known = scene.shown_state();
+        let changed =
+            known.iter().filter(|(key, id)| key.key != ANN && earlier.get(key) != Some(id));
+        let (key, value) = *Vec::from_iter(changed).choose(rng).unwrap();
+        scene.rejoin_with(key.clone(), earlier.get(key).cloned()).unwrap();
+        scene.send(message(ANN, "back")).unwrap();
+        assert_eq!(scene.shown_state().get(key), Some(value), "seed {seed}, version {version}");
+    }
+}
+
+/// `fork <- {Bob's change <- Ann leaves, what overrules it} <- merge <- Dan joins <- the room closes`
+#[test]
+fn a_change_that_a_merge_overruled_costs_no_later_member_and_does_not_return() {
+    for (version, case) in iproduct!(VERSIONS, 0..3) {
+        let (mut scene, fork) = Scene::moderated(version);
+        let demotion = scene.history.power_levels(ADMIN, &[]);
+        let (ours, theirs) = match case {
+            0 => (setting(BOB, "topic", json!({"topic": "lunch"})), demotion),
+            1 => (member(BOB, BOB, "leave"), member(ADMIN, BOB, "ban")),
+            _ => (member(BOB, OTHERS[3], "ban"), demotion),
+        };
+        scene.remote(ours);
+        let leave = scene.remote(member(ANN, ANN, "leave"));
+        let other = scene.history.add(&[&fork], theirs);
+        scene.history.add(&[&leave, &other], member(DAN, DAN, "join"));
+        scene.history.append(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
+        let closing = scene.history.append(rule(ADMIN, "invite"));
+        let rejoin = scene.invite_ann_back(&closing);
+        scene.receive(scene.history.join(&rejoin));
+        assert_eq!(&scene.shown_state(), scene.history.state_after(&rejoin), "case {case}");
+        assert_eq!(scene.tips(), json!([rejoin]));
+    }
+}
+
+/// `fork <- {Dan joins <- Ann leaves, the room closes} <- merge <- it opens`. No auth chain has the closing.
+#[test]
+fn a_value_that_only_history_overrules_stays_here_alone_until_that_is_fetched() {
+    let (mut scene, fork) = Scene::moderated(V12);
+    scene.remote(member(DAN, DAN, "join"));
+    let leave = scene.remote(member(ANN, ANN, "leave"));
+    let closing = scene.history.add(&[&fork], rule(ADMIN, "invite"));
+    let opening = scene.history.add(&[&leave, &closing], rule(ADMIN, "public"));
+    let rejoin = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&rejoin));
+    assert_eq!((scene.shows_member(DAN), scene.tips()), (Some("join".into()), json!([rejoin])));
+    scene.send(message(ANN, "back")).unwrap();
+    scene.commit();
+    scene.backfill(scene.history.push(&[&closing, &opening]));
+    assert_eq!(&scene.shown_state(), scene.history.state_after(&rejoin));
+}
+
+/// `fork <- {Ann closes the room <- she leaves, she is kicked}`. The host got the kick first.
+#[test]
+fn a_change_of_ours_that_the_others_soft_failed_undoes_no_join() {
+    for version in VERSIONS {
+        let (mut scene, _) = Scene::joined(version);
+        let fork = scene.remote(scene.history.power_levels(ADMIN, &[(ANN, 50), (BOB, 50)]));
+        scene.remote(rule(ANN, "invite"));
+        scene.remote(member(ANN, ANN, "leave"));
+        let levels = scene.history.power_levels(BOB, &[(ANN, 50), (BOB, 50), (BEN, 10)]);
+        let levels = scene.history.add(&[&fork], levels);
+        let kick = scene.history.append(member(ADMIN, ANN, "leave"));
+        scene.push(&[&levels, &kick]);
+        let join = scene.history.append(member(BEN, BEN, "join"));
+        scene.receive(scene.history.join(&join));
+        scene.remote(member(DAN, DAN, "join"));
+        assert_eq!(&scene.shown_state(), scene.history.state_after(&scene.history.last()));
+    }
+}
+
+#[test]
+fn a_join_that_a_known_ban_undoes_is_refused() {
+    let (mut scene, join) = Scene::joined(V12);
+    scene.remote(member(ADMIN, ANN, "ban"));
+    scene.history.add(&[&join], message(BOB, "never sent"));
+    let rejoin = scene.history.append(member(ANN, ANN, "join"));
+    let join = JoinRoom { user: ANN.try_into().unwrap(), receive: scene.history.join(&rejoin) };
+    assert_eq!(status(scene.partition.write(join)), 403);
+    assert_eq!(scene.commit(), None);
+}
+
+#[test]
+fn a_ban_that_a_host_leaves_out_holds_until_a_moderator_lifts_it() {
+    let (mut scene, levels) = Scene::moderated(V12);
+    let join = scene.history.state_after(&levels)[&StateKey::member(BOB)].clone();
+    scene.remote(member(ADMIN, BOB, "ban"));
+    scene.remote(member(ANN, ANN, "leave"));
+    scene.rejoin_with(StateKey::member(BOB), Some(join)).unwrap();
+    for his in [member(BOB, BOB, "join"), rule(BOB, "invite"), member(BOB, DAN, "ban")] {
+        let (state, his) = (scene.shown_state(), scene.history.append(his));
+        let citing = scene.history.append(message(CARA, "hello"));
+        scene.push(&[&his, &citing]);
+        assert_eq!(scene.shown_state(), state);
+    }
+    scene.remote(member(ADMIN, BOB, "leave"));
+    assert_eq!(scene.shows_member(BOB).as_deref(), Some("leave"));
+    assert_eq!(&scene.shown_state(), scene.history.state_after(&scene.history.last()));
+}
+
+#[test]
+fn a_visibility_that_a_host_leaves_out_still_picks_the_readers() {
+    let (mut scene, _) = Scene::joined(V12);
+    scene.remote(visibility(Visibility::Joined));
+    scene.remote(member(ANN, ANN, "leave"));
+    scene.rejoin_with(StateKey::new("m.room.history_visibility", ""), None).unwrap();
+    let theirs = scene.remote(message(BOB, "secret"));
+    let ours = scene.send(message(ANN, "secret")).unwrap();
+    assert_eq!([theirs, ours].map(|it| scene.stored_visibility(&it)), [Visibility::Joined; 2]);
+}
