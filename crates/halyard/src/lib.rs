@@ -21,3 +21,4 @@ mod signing_key;
 pub mod threads;
 mod twins;
 mod upgrades;
+mod visits;

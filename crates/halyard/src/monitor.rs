@@ -11,6 +11,8 @@ use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_status::Monitor;
 use tokio::net::TcpListener;
 
+use crate::visits::Counted;
+
 const HUNG_DISK_SECONDS: u64 = 5;
 
 /// What a node can say about itself, from the moment that it listens.
@@ -80,5 +82,5 @@ pub async fn serve(listener: TcpListener, vitals: Vitals, monitor: Monitor, impo
             false => (StatusCode::SERVICE_UNAVAILABLE, "starting or catching up\n"),
         }
     };
-    let _ = axum::serve(listener, router.route("/health", get(health))).await;
+    let _ = axum::serve(Counted::from(listener), router.route("/health", get(health))).await;
 }

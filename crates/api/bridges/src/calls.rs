@@ -1,11 +1,11 @@
 //! HTTP requests to a bridge. Its address is the operator's choice, so it may be a private one.
 
-use std::{fmt, sync::OnceLock, time::Duration};
+use std::{fmt, io, sync::OnceLock, time::Duration};
 
 use halyard_cluster::outlet::Outlet;
-use halyard_peers::Clearance;
+use halyard_peers::{Clearance, Dialer, OperatorsNames, Trust};
 use halyard_protocol::bridges::Registration;
-use reqwest::{Client, Method, RequestBuilder, StatusCode, Url, redirect::Policy};
+use reqwest::{Method, Request, StatusCode, Url, header::AUTHORIZATION};
 use serde::de::IgnoredAny;
 
 const CONNECTED_WITHIN: Duration = Duration::from_secs(5);
@@ -51,21 +51,25 @@ impl fmt::Display for Failure {
     }
 }
 
+impl From<io::Error> for Failure {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::TimedOut => Self::TimedOut,
+            _ => Self::Unreachable(Dialer::cause(&error)),
+        }
+    }
+}
+
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        match error.is_timeout() {
-            true => Self::TimedOut,
-            false => {
-                Self::Unreachable(anyhow::Error::new(error.without_url()).root_cause().to_string())
-            }
-        }
+        if error.is_timeout() { Self::TimedOut } else { Self::Unreachable(Dialer::cause(&error)) }
     }
 }
 
 pub struct Caller {
     outlet: Outlet,
     /// Made on first use, since that reads the system's certificates.
-    client: OnceLock<reqwest::Result<Client>>,
+    dialer: OnceLock<Result<Dialer, String>>,
 }
 
 pub struct Call<'a> {
@@ -79,17 +83,16 @@ pub struct Call<'a> {
 
 impl Caller {
     pub fn new(outlet: Outlet) -> Self {
-        Self { outlet, client: OnceLock::new() }
+        Self { outlet, dialer: OnceLock::new() }
     }
 
     pub async fn call(&self, bridge: &Registration, call: Call<'_>) -> Result<Vec<u8>, Failure> {
         self.outlet.require_open().await.map_err(|why| Failure::Unreachable(why.to_string()))?;
-        let request = self.request(bridge, &call)?;
+        let (request, dialer) = (request(bridge, &call)?, self.dialer()?);
+        let send = |request| dialer.send("bridges", request, call.timeout);
         let sent = match call.json {
-            Some((json, clearance)) => {
-                clearance.send(request, json.to_vec().into(), RequestBuilder::send).await
-            }
-            None => Some(request.send().await),
+            Some((json, clearance)) => clearance.send(request, json.to_vec().into(), send).await,
+            None => Some(send(request).await),
         };
         let (mut response, mut body) = (sent.ok_or(Failure::Withdrawn)??, Vec::new());
         while body.len() < LARGEST_ANSWER
@@ -105,18 +108,25 @@ impl Caller {
         }
     }
 
-    fn request(&self, bridge: &Registration, call: &Call) -> Result<RequestBuilder, Failure> {
-        let mut url =
-            bridge.url.as_ref().and_then(|it| Url::parse(it).ok()).ok_or(Failure::NoUrl)?;
-        let path = ["_matrix", "app", "v1"].iter().chain(call.path);
-        url.path_segments_mut().map_err(|()| Failure::NoUrl)?.pop_if_empty().extend(path);
-        let client = self.client.get_or_init(|| {
-            let client =
-                Client::builder().user_agent(concat!("Halyard/", env!("CARGO_PKG_VERSION")));
-            client.connect_timeout(CONNECTED_WITHIN).redirect(Policy::none()).no_proxy().build()
+    fn dialer(&self) -> Result<&Dialer, Failure> {
+        let dialer = self.dialer.get_or_init(|| {
+            let trust = Trust::new(Vec::new()).map_err(|error| error.to_string())?;
+            Ok(Dialer::new(trust, OperatorsNames, CONNECTED_WITHIN))
         });
-        let client = client.as_ref().map_err(|error| Failure::Unreachable(error.to_string()))?;
-        let request = client.request(call.method.clone(), url).query(call.query);
-        Ok(request.bearer_auth(&bridge.hs_token).timeout(call.timeout))
+        dialer.as_ref().map_err(|cause| Failure::Unreachable(cause.clone()))
     }
+}
+
+fn request(bridge: &Registration, call: &Call) -> Result<Request, Failure> {
+    let mut url = bridge.url.as_ref().and_then(|it| Url::parse(it).ok()).ok_or(Failure::NoUrl)?;
+    let path = ["_matrix", "app", "v1"].iter().chain(call.path);
+    url.path_segments_mut().map_err(|()| Failure::NoUrl)?.pop_if_empty().extend(path);
+    if !call.query.is_empty() {
+        url.query_pairs_mut().extend_pairs(call.query);
+    }
+    let mut request = Request::new(call.method.clone(), url);
+    let token = format!("Bearer {}", bridge.hs_token).try_into();
+    let unusable = |_| Failure::Unreachable("its `hs_token` cannot be sent in a header".into());
+    request.headers_mut().insert(AUTHORIZATION, token.map_err(unusable)?);
+    Ok(request)
 }

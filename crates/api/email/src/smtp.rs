@@ -1,7 +1,8 @@
 //! Hands a mail to the operator's mail server.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
+use halyard_files::Turn;
 use halyard_model::{Error, Result};
 use halyard_protocol::email::Address;
 use lettre::{
@@ -62,9 +63,10 @@ impl Smtp {
     /// A refusal is final, and any other error is worth another attempt.
     pub async fn send(&self, to: &Address, letter: &Letter) -> Result<()> {
         let message = self.compose(to, letter)?;
-        let (outcome, cause, error) = match timeout(ANSWERED_WITHIN, self.transport.send(message))
-            .await
-        {
+        let sending =
+            async { Turn::take("mail", "").await.unless_cut(self.transport.send(message)).await };
+        let sent = timeout(ANSWERED_WITHIN, sending).await.map_err(io::Error::from).flatten();
+        let (outcome, cause, error) = match sent {
             Ok(Ok(_)) => {
                 count("sent");
                 return Ok(());

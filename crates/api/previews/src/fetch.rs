@@ -6,6 +6,7 @@
 use std::{error::Error as _, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use halyard_files::Turn;
 use halyard_model::{Error, Result};
 use halyard_peers::Dns;
 use http::header::{ACCEPT, CONTENT_TYPE, LOCATION};
@@ -63,7 +64,11 @@ impl Fetcher {
     }
 
     pub async fn get(&self, url: Url) -> Result<Fetched> {
-        let fetch = async { read(self.follow(url).await?).await };
+        let fetch = async {
+            let turn = Turn::take("previews", url.authority()).await;
+            let fetch = async { read(self.follow(url).await?).await };
+            turn.unless_cut(fetch).await.map_err(failed)?
+        };
         timeout(LONGEST_TIME, fetch).await.map_err(|_| failed("its server is too slow"))?
     }
 

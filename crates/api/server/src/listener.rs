@@ -9,20 +9,19 @@ use std::{
 };
 
 use halyard_budget::Class;
-use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_behind, client_of};
+use halyard_files::{most_clients, serve_clients, shares};
+use halyard_http::{ApiError, Ctx, PeerAddress, Refusal, Tally, client_behind, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
 use http::{Method, StatusCode};
-use nix::sys::{
-    resource::{Resource, getrlimit},
-    socket::{Shutdown, shutdown},
-};
+use nix::sys::socket::{Shutdown, shutdown};
+use serde_json::json;
 use tokio::{
     net::TcpSocket,
     sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     alarm::Drain,
@@ -40,14 +39,14 @@ use crate::{
 
 /// After a failover, thousands of clients connect at once. The kernel caps this at `somaxconn`.
 const BACKLOG: u32 = 65_535;
-/// Clients may not use these, which the disk, other nodes and other homeservers need.
-const RESERVED_FILES: usize = 1500;
 /// The rest of a slow reader's response stays in blocks that responses share. The kernel would
 /// otherwise take a copy of up to 4 MiB for each connection.
 #[cfg(target_os = "linux")]
 const MOST_UNSENT_BYTES: u32 = 128 << 10;
 const SLOW_READERS_BYTES: u32 = 512 << 20;
 const REFUSAL_RETRY_MS: u64 = 5000;
+/// An OAuth app takes any 4xx to this for a logout.
+const TOKEN_REQUEST: &[u8] = b"POST /_matrix/sign-on/token";
 /// Of a backlog, many clients have gone. So a full listener pauses once for each so many that
 /// it has taken, before it turns anyone away.
 const BACKLOG_TO_SETTLE: usize = 64;
@@ -100,14 +99,12 @@ pub async fn serve(
     server.ctx.cluster.after_handover(async move { easing.drain.ease().await });
     let picking = server.clone();
     let pickups = tokio::spawn(async move { picking.pickup.run(|| picking.next_pickup()).await });
-    let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
-    let reserved = RESERVED_FILES.min(files / 2);
-    let (connections, spare_files) = (TaskTracker::new(), Arc::new(Semaphore::new(reserved / 4)));
+    let (connections, spare_files) = (serve_clients(), Arc::new(Semaphore::new(shares().refused)));
     let refused = metrics::counter!("halyard_connections_refused_total");
     // A displaced connection stays open for as long as its request is being handled.
-    let has_room_for = |peer| match connections.len().checked_sub(files - reserved) {
+    let has_room_for = |peer| match connections.len().checked_sub(most_clients()) {
         None => true,
-        Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
+        Some(displaced) => displaced < shares().displaced && server.displace_for(peer),
     };
     let network = server.ctx.cluster.network();
     let waits = metrics::histogram!("halyard_sync_answers_wait_seconds");
@@ -124,8 +121,8 @@ pub async fn serve(
         is_healthy: move || {
             worker.hindrance().is_none().then(|| checks.count(StatusCode::OK)).is_some()
         },
-        room: move || (files - reserved).saturating_sub(open.len()),
-        spare_files: reserved / 6,
+        room: move || most_clients().saturating_sub(open.len()),
+        spare_files: shares().arriving,
     };
     let mut entrants = door.open(listener).expect("a node that starts has a thread to spare");
     // Those that have come through the door are under way.
@@ -135,11 +132,11 @@ pub async fn serve(
             entrants.try_recv().ok()
         })
     {
-        while unsettled >= BACKLOG_TO_SETTLE && connections.len() >= files - reserved {
+        while unsettled >= BACKLOG_TO_SETTLE && connections.len() >= most_clients() {
             unsettled -= BACKLOG_TO_SETTLE;
             sleep(SETTLING).await;
         }
-        server.is_crowded.store(2 * connections.len() >= files - reserved, Relaxed);
+        server.is_crowded.store(2 * connections.len() >= shares().clients, Relaxed);
         match Socket::new(stream, server.next_pickup().map(|_| &server.pickup)) {
             Ok(socket) if has_room_for(peer.ip()) => {
                 unsettled = MOST_UNSETTLED.min(unsettled + 1);
@@ -180,6 +177,17 @@ async fn turn_away(server: Arc<Server>, mut socket: Socket, peer: PeerAddress) -
         )
         .await?
         .map(drop);
+    }
+    if socket.unread().starts_with(&TOKEN_REQUEST[..HEALTH_CHECK.len()]) {
+        timeout(REFUSAL_TIMEOUT, socket.receive_until(TOKEN_REQUEST.len()))
+            .await
+            .unwrap_or(Ok(()))?;
+    }
+    if socket.unread().starts_with(TOKEN_REQUEST) {
+        let (status, retry_after_s) =
+            (StatusCode::SERVICE_UNAVAILABLE, Some(REFUSAL_RETRY_MS / 1000));
+        let body = json!({ "error": "temporarily_unavailable" });
+        return socket.refuse(Refusal { status, retry_after_s, body }).await;
     }
     let full = Error::Overloaded { retry_after_ms: REFUSAL_RETRY_MS };
     socket.refuse(ApiError::from(full).into_refusal(Instant::now()).await).await

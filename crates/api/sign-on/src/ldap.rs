@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{FutureExt, future::BoxFuture};
+use halyard_files::Turn;
 use halyard_http::sign_on::{Directory, Person};
 use halyard_model::{Error, Result};
 use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
@@ -89,7 +90,7 @@ impl Ldap {
     async fn reporting<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Result<T> {
         let in_turn = async {
             let _connection = self.connections.acquire().await?;
-            work.await
+            Turn::take("sign-on", self.url.as_str()).await.unless_cut(work).await?
         };
         timeout(PATIENCE, in_turn).await.context("`url` does not answer").flatten().map_err(
             |error| {

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use axum::response::{IntoResponse, Redirect, Response};
 use futures::{FutureExt, future::BoxFuture};
 use halyard_account_api::external;
+use halyard_files::Turn;
 use halyard_http::{Services, sign_on::Person};
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
@@ -42,6 +43,7 @@ pub const PATIENCE_WITH_RENEWAL: Duration = Duration::from_secs(120);
 const METADATA_KEPT: Duration = Duration::from_secs(30);
 /// A login at the provider that is older confirms nothing.
 const FRESH_FOR_S: i64 = 20 * 60;
+const IDLE_CONNECTIONS: usize = 4;
 const LONGEST_ANSWER_BYTES: usize = 1 << 20;
 /// The scope for a refresh token that outlasts the user's session in the browser.
 const OFFLINE: &str = "offline_access";
@@ -167,8 +169,8 @@ pub async fn callback(visit: Visit) -> Result<Response> {
 
 impl Provider {
     pub fn open(settings: &settings::Provider, callback: String) -> anyhow::Result<Self> {
-        let http =
-            reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).build()?;
+        let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+        let http = http.pool_max_idle_per_host(IDLE_CONNECTIONS).build()?;
         let secret = read_secret("client_secret_file", settings.client_secret_file.as_deref())?;
         Ok(Self {
             settings: settings.clone(),
@@ -381,6 +383,10 @@ impl<'c> AsyncHttpClient<'c> for Http {
     type Future = BoxFuture<'c, std::io::Result<HttpResponse>>;
 
     fn call(&'c self, request: HttpRequest) -> Self::Future {
-        self.fetch(request).map(|answer| answer.map_err(std::io::Error::other)).boxed()
+        async move {
+            let turn = Turn::take("sign-on", request.uri().host().unwrap_or_default()).await;
+            turn.unless_cut(self.fetch(request)).await?.map_err(std::io::Error::other)
+        }
+        .boxed()
     }
 }

@@ -1,5 +1,7 @@
 //! Where media and the archive keep their objects: a folder or an S3 bucket.
 
+mod turns;
+
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
@@ -7,6 +9,8 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder
 const NO_KEY: &str = "<Code>NoSuchKey</Code>";
 /// For the library's own retries, of requests that fail at once.
 const RETRY_TIME: Duration = Duration::from_secs(10);
+/// They stand for the files that a folder's threads would have open.
+const IDLE_CONNECTIONS: usize = 32;
 
 pub enum Place {
     Folder(PathBuf),
@@ -26,9 +30,11 @@ impl Bucket {
     /// Its requests have no timeout, since the library's one would cover an object of any size.
     pub fn open(self) -> object_store::Result<Arc<dyn ObjectStore>> {
         let retry = RetryConfig { max_retries: 3, retry_timeout: RETRY_TIME, ..Default::default() };
+        let options = ClientOptions::new().with_timeout_disabled();
         // With keys given, the library looks for none in the machine's metadata service.
         let mut bucket = AmazonS3Builder::new()
-            .with_client_options(ClientOptions::new().with_timeout_disabled())
+            .with_client_options(options.with_pool_max_idle_per_host(IDLE_CONNECTIONS))
+            .with_http_connector(turns::ByTurns)
             .with_bucket_name(self.name)
             .with_region(self.region)
             .with_access_key_id(self.access_key_id)

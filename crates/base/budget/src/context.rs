@@ -98,6 +98,11 @@ pub fn answer_for(principal: Principal) {
     _ = CONTEXT.try_with(|context| context.principal.set(Some(principal)));
 }
 
+/// Whom the request is answered for, once that is known.
+pub fn principal() -> Option<Principal> {
+    CONTEXT.try_with(|context| context.principal.get()).ok()?
+}
+
 /// The request holds nothing any more.
 pub fn release() {
     leave_gate();

@@ -31,7 +31,7 @@ pub use admission::{
 };
 pub use budget::{Budget, Share};
 pub use class::{Claim, Class, work_of};
-pub use context::{answer_for, class, is_taking_turns, release, take_turns, with_tab};
+pub use context::{answer_for, class, is_taking_turns, principal, release, take_turns, with_tab};
 pub use gate::{Gate, InLine, LONGEST_WAIT, overloaded};
 pub use halyard_health::{requeue, wait_for_a_thread};
 pub use json::{check_tree_of_event, parsed_size};

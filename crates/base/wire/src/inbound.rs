@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use futures::FutureExt;
+use halyard_files::{Link, Visit};
 use rustc_hash::FxHashMap;
 use tokio::{
     io::AsyncRead,
@@ -21,13 +22,15 @@ use crate::{
 };
 
 pub async fn serve(
-    socket: TcpStream,
+    (socket, visit): (TcpStream, Visit),
     terms: &Terms,
     handlers: &Handlers,
     dialogues: &Dialogues,
 ) -> Result<(), WireError> {
     let stream = timeout(HANDSHAKE_LIMIT, tls::accept(socket, terms)).await;
     let (stream, lapse) = stream.map_err(|_| WireError::Silent)??;
+    drop(visit);
+    let _link = Link::count();
     let (reading, writing) = tokio::io::split(stream);
     let outbox = Arc::<Outbox>::default();
     let Closing(outbox, lines) = &Closing(outbox.clone(), Lines::new(outbox));

@@ -10,6 +10,7 @@ use std::{
 use bytes::BytesMut;
 use futures::{FutureExt, future::BoxFuture};
 use halyard_budget::Resources;
+use halyard_files::Visit;
 use halyard_health::Meter;
 use halyard_schedule::Schedule;
 use parking_lot::RwLock;
@@ -258,16 +259,17 @@ impl Network {
     /// Accepts other nodes' connections until [`Self::close`].
     pub fn serve(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
         _ = listener.local_addr().map(|at| self.0.listening_at.set(at));
-        let network = self.clone();
+        let (network, port) = (self.clone(), Arc::default());
         async move {
             while let Some(accepted) = network.0.closed.run_until_cancelled(listener.accept()).await
             {
                 match accepted {
                     Ok((socket, peer)) => {
+                        let Some(visit) = Visit::admit(&port) else { continue };
                         let shared = network.0.clone();
                         network.spawn(async move {
                             let ended = inbound::serve(
-                                socket,
+                                (socket, visit),
                                 &shared.terms,
                                 &shared.handlers,
                                 &shared.dialogues,

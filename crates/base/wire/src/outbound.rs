@@ -176,6 +176,7 @@ impl Connection {
         schedule: &Schedule,
     ) -> Result<(), WireError> {
         let exchange = async {
+            let _link = halyard_files::Link::count();
             let reached = || self.state.lock().is_shaking_hands = true;
             let (stream, lapse) = tls::connect(address, terms, reached).await?;
             let (reading, writing) = tokio::io::split(stream);

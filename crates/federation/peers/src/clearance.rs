@@ -14,11 +14,13 @@ use futures::{
     stream::once,
 };
 use http::header::{CONTENT_LENGTH, CONTENT_TYPE};
-use reqwest::{Body, RequestBuilder};
+use reqwest::{Body, Request};
 use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
 };
+
+use crate::transport::JSON;
 
 /// From the start of the first check. Each further one holds twice as long, or slow checks would
 /// stop all sending.
@@ -43,13 +45,16 @@ impl Clearance<'_> {
     /// Has `send` make `request`, with `json` as its body. `None` if a check has withdrawn that.
     pub async fn send<Sending: Future>(
         self,
-        request: RequestBuilder,
+        mut request: Request,
         json: Bytes,
-        send: impl FnOnce(RequestBuilder) -> Sending,
+        send: impl FnOnce(Request) -> Sending,
     ) -> Option<Sending::Output> {
-        let request =
-            request.header(CONTENT_TYPE, "application/json").header(CONTENT_LENGTH, json.len());
-        self.guard(json, |body| send(request.body(Body::wrap_stream(once(body))))).await
+        request.headers_mut().extend([(CONTENT_TYPE, JSON), (CONTENT_LENGTH, json.len().into())]);
+        let send = |body| {
+            *request.body_mut() = Some(Body::wrap_stream(once(body)));
+            send(request)
+        };
+        self.guard(json, send).await
     }
 
     async fn guard<Sending: Future>(

@@ -3,11 +3,15 @@
 //! The guard sits in the HTTP client's own resolver, so the address that was checked is the
 //! address that is dialled, whatever the name's owner answers the next time.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    sync::Arc,
+};
 
 use futures::future::BoxFuture;
 use hickory_resolver::{TokioResolver, proto::rr::RData};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use tokio::{sync::Semaphore, task::spawn_blocking};
 
 use crate::address::Guard;
 
@@ -67,6 +71,21 @@ impl Dns for System {
                 _ => None,
             });
             services.collect()
+        })
+    }
+}
+
+/// Looks a name of the operator's up as any program on the machine would, and guards nothing.
+pub struct OperatorsNames;
+
+impl Resolve for OperatorsNames {
+    fn resolve(&self, name: Name) -> Resolving {
+        // A lookup cannot be ended, so it keeps its socket after its request has gone.
+        static LOOKUPS: Semaphore = Semaphore::const_new(32);
+        Box::pin(async move {
+            let place = LOOKUPS.acquire().await?;
+            let look_up = move || (name.as_str(), 0).to_socket_addrs().inspect(|_| drop(place));
+            Ok(Box::new(spawn_blocking(look_up).await??) as Addrs)
         })
     }
 }

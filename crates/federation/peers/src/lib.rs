@@ -6,6 +6,7 @@
 mod address;
 mod answers;
 mod clearance;
+mod dialer;
 mod discovery;
 mod dns;
 mod events;
@@ -25,7 +26,8 @@ use std::{
 pub use address::is_public;
 pub use answers::{Receipt, bad_answer};
 pub use clearance::Clearance;
-pub use dns::{Dns, Srv, System as SystemDns};
+pub use dialer::{Dialer, Trust};
+pub use dns::{Dns, OperatorsNames, Srv, System as SystemDns};
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;
 use halyard_budget::Resources;
@@ -71,7 +73,7 @@ pub enum SetupError {
     #[error("cannot read the federation CA file {0}: {1}")]
     PrivateCa(PathBuf, String),
     #[error("cannot set up TLS for federation; are the system's CA certificates installed?")]
-    Tls(#[from] reqwest::Error),
+    Tls(#[from] rustls::Error),
 }
 
 /// Clones share connections and keys.

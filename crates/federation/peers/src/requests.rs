@@ -25,7 +25,7 @@ use crate::{
     answers::{self, Receipt, not_from},
     keys::Need,
     now_ms,
-    transport::{read_body, response_to},
+    transport::{read_body, unreached},
 };
 
 /// A peer may need a while to fetch the parents of what we sent.
@@ -158,11 +158,12 @@ impl Peers {
             .on_a_tab(async {
                 let (transport, request) =
                     (self.transport().await?, (Method::PUT, &*uri, body.as_bytes()));
-                let request =
-                    transport.signed(self.identity(), server, request, TRANSACTION.time).await?;
-                let sent = clearance.send(request, body.into(), |it| response_to(server, it));
+                let (dialer, request) = transport.signed(self.identity(), server, request).await?;
+                let send = |it| dialer.send("transactions", it, TRANSACTION.time);
+                let sent = clearance.send(request, body.into(), send);
                 let Some(response) = sent.await else { return Ok(Receipt::Withdrawn) };
-                answers::receipt(server, read_body(response?, TRANSACTION.response_bytes).await?)
+                let response = response.map_err(|error| unreached(server, &error))?;
+                answers::receipt(server, read_body(response, TRANSACTION.response_bytes).await?)
             })
             .await
     }

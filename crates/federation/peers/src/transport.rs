@@ -2,32 +2,33 @@
 
 mod gateways;
 
-use std::{collections::HashMap, error::Error as _, path::Path, sync::Arc, time::Duration};
+use std::{collections::HashMap, io, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halyard_budget as budget;
 use halyard_identity::Identity;
 use halyard_model::{Error, Result};
 use http::{
-    Method,
+    HeaderValue, Method,
     header::{AUTHORIZATION, CONTENT_TYPE},
 };
 use http_body_util::BodyExt;
-use reqwest::{Certificate, Client, RequestBuilder, Url, redirect::Policy};
+use reqwest::{Request, Url};
 use ruma::{OwnedServerName, ServerName};
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::{
-    PeerSettings, SetupError,
+    Dialer, PeerSettings, SetupError, Trust,
     address::{Guard, permits},
     answers::{self, bad_answer, begins_as_object, not_from},
     discovery::Discovery,
-    dns::{Dns, FEDERATION_PORT, Resolver},
+    dns::{Dns, FEDERATION_PORT, OperatorsNames, Resolver},
     requests::authorization,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_REDIRECTS: usize = 5;
 const REFUSAL_BYTES: usize = 1 << 20;
+pub const JSON: HeaderValue = HeaderValue::from_static("application/json");
 
 /// What one exchange may cost.
 #[derive(Clone, Copy)]
@@ -45,9 +46,9 @@ impl Limits {
 pub struct Transport {
     listed: HashMap<OwnedServerName, Url>,
     /// For the operator's URLs, which the guard does not apply to.
-    trusting: Client,
-    by_port: Client,
-    by_service: Client,
+    trusting: Dialer,
+    by_port: Dialer,
+    by_service: Dialer,
     discovery: Discovery,
     guard: Guard,
 }
@@ -59,45 +60,31 @@ impl Transport {
         guard: Guard,
     ) -> Result<Self, SetupError> {
         let authorities = settings.private_ca.as_deref().map(read_authorities).transpose()?;
-        let client = || {
-            Client::builder()
-                .user_agent(concat!("Halyard/", env!("CARGO_PKG_VERSION")))
-                .tls_certs_merge(authorities.clone().unwrap_or_default())
-                .connect_timeout(CONNECT_TIMEOUT)
-                .redirect(Policy::none())
-                // A proxy would resolve names itself, out of the guard's sight.
-                .no_proxy()
-        };
+        let trust = Trust::new(authorities.unwrap_or_default())?;
         let guarded = |by_service| {
-            client().https_only(true).dns_resolver(Resolver { dns: dns.clone(), guard, by_service })
+            let resolver = Resolver { dns: dns.clone(), guard, by_service };
+            Dialer::new(trust.clone(), resolver, CONNECT_TIMEOUT)
         };
-        let redirects = Policy::custom(move |attempt| {
-            if attempt.previous().len() <= MAX_REDIRECTS && permits(guard, attempt.url()) {
-                attempt.follow()
-            } else {
-                attempt.stop()
-            }
-        });
         let listed = settings.peers.iter().map(|(name, url)| {
             let url = Url::parse(url).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
             Ok((name.clone(), url.ok_or_else(|| SetupError::PeerUrl(name.clone()))?))
         });
         Ok(Self {
             listed: listed.collect::<Result<_, SetupError>>()?,
-            trusting: client().build()?,
-            by_port: guarded(false).build()?,
-            by_service: guarded(true).build()?,
-            discovery: Discovery::new(guarded(false).redirect(redirects).build()?, guard),
+            trusting: Dialer::new(trust.clone(), OperatorsNames, CONNECT_TIMEOUT),
+            by_port: guarded(false),
+            by_service: guarded(true),
+            discovery: Discovery::new(guarded(false), guard),
             guard,
         })
     }
 
-    async fn route(&self, server: &ServerName) -> Result<(&Client, Url)> {
+    async fn route(&self, server: &ServerName) -> Result<(&Dialer, Url)> {
         if let Some(url) = self.listed.get(server) {
             return Ok((&self.trusting, url.clone()));
         }
-        let host = self.discovery.delegate(server).await;
-        let (client, url) = match host.port() {
+        let host = self.discovery.delegate(server).await.map_err(|it| unreached(server, &it))?;
+        let (dialer, url) = match host.port() {
             Some(_) => (&self.by_port, format!("https://{host}")),
             None if host.is_ip_literal() => {
                 (&self.by_port, format!("https://{host}:{FEDERATION_PORT}"))
@@ -106,7 +93,7 @@ impl Transport {
         };
         let url = Url::parse(&url).ok().filter(|url| permits(self.guard, url));
         let unlisted = || Error::forbidden(format!("{server} has no public address"));
-        Ok((client, url.ok_or_else(unlisted)?))
+        Ok((dialer, url.ok_or_else(unlisted)?))
     }
 
     /// `body` is canonical JSON, or empty. Only a success that is a JSON object is returned.
@@ -129,11 +116,12 @@ impl Transport {
         (method, uri, body): (Method, &str, Bytes),
         time: Duration,
     ) -> Result<reqwest::Response> {
-        let mut request = self.signed(identity, server, (method, uri, &body), time).await?;
+        let (dialer, mut request) = self.signed(identity, server, (method, uri, &body)).await?;
         if !body.is_empty() {
-            request = request.header(CONTENT_TYPE, "application/json").body(body);
+            request.headers_mut().insert(CONTENT_TYPE, JSON);
+            *request.body_mut() = Some(body.into());
         }
-        successful(server, response_to(server, request).await?).await
+        successful(server, dialer.send("questions", request, time).await).await
     }
 
     /// The request that is signed for `body`, and does not have it yet.
@@ -142,16 +130,19 @@ impl Transport {
         identity: &Identity,
         server: &ServerName,
         (method, uri, body): (Method, &str, &[u8]),
-        time: Duration,
-    ) -> Result<RequestBuilder> {
-        let (client, base) = self.route(server).await?;
+    ) -> Result<(&Dialer, Request)> {
+        let (dialer, base) = self.route(server).await?;
         let url = Url::parse(&format!("{}{uri}", base.as_str().trim_end_matches('/')))
             .map_err(Error::invalid_param)?;
         // Sign the path as the URL parser spells it, less the prefix that a proxy takes off.
         let uri = url[url::Position::BeforePath..].strip_prefix(base.path().trim_end_matches('/'));
         let uri = uri.ok_or_else(|| Error::invalid_param("an id may not be a relative path"))?;
         let signature = authorization(identity, server, &method, uri, body);
-        Ok(client.request(method, url).header(AUTHORIZATION, signature).timeout(time))
+        let mut request = Request::new(method, url);
+        request
+            .headers_mut()
+            .insert(AUTHORIZATION, signature.try_into().map_err(Error::invalid_param)?);
+        Ok((dialer, request))
     }
 
     /// Follows a URL that `server` gave, if that is HTTPS at a public address.
@@ -165,32 +156,34 @@ impl Transport {
             Url::parse(url).ok().filter(|url| url.scheme() == "https" && permits(self.guard, url));
         let url =
             url.ok_or_else(|| bad_answer(format!("{server} points to no public HTTPS address")))?;
-        successful(server, response_to(server, self.by_port.get(url).timeout(time)).await?).await
+        successful(
+            server,
+            self.by_port.send("questions", Request::new(Method::GET, url), time).await,
+        )
+        .await
     }
 }
 
-pub async fn response_to(
-    server: &ServerName,
-    request: RequestBuilder,
-) -> Result<reqwest::Response> {
-    request.send().await.map_err(|error| {
-        let causes = std::iter::successors(error.source(), |&cause| cause.source());
-        let cause = causes.last().map_or("no answer".to_owned(), ToString::to_string);
-        Error::unavailable(format!("cannot reach {server}: {cause}"))
-    })
+pub fn unreached(server: &ServerName, error: &io::Error) -> Error {
+    Error::unavailable(format!("cannot reach {server}: {}", Dialer::cause(error)))
 }
 
-async fn successful(server: &ServerName, response: reqwest::Response) -> Result<reqwest::Response> {
+async fn successful(
+    server: &ServerName,
+    response: io::Result<reqwest::Response>,
+) -> Result<reqwest::Response> {
+    let response = response.map_err(|error| unreached(server, &error))?;
     if response.status().is_success() {
         return Ok(response);
     }
     Err(answers::failure(server, &read_body(response, REFUSAL_BYTES).await?))
 }
 
-fn read_authorities(path: &Path) -> Result<Vec<Certificate>, SetupError> {
+fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>, SetupError> {
     let failed = |cause: String| SetupError::PrivateCa(path.to_owned(), cause);
     let pem = std::fs::read(path).map_err(|error| failed(error.to_string()))?;
-    let found = Certificate::from_pem_bundle(&pem).ok().filter(|found| !found.is_empty());
+    let found = CertificateDer::pem_slice_iter(&pem).collect::<Result<Vec<_>, _>>();
+    let found = found.ok().filter(|found| !found.is_empty());
     found.ok_or_else(|| failed("it holds no PEM certificate".into()))
 }
 

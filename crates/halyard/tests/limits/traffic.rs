@@ -200,6 +200,8 @@ async fn clients_cannot_take_the_files_that_the_disk_needs() -> Result<()> {
     assert_eq!(refusal, LIMITED);
     assert!((290..=300).contains(&held.len()), "{} connections were served", held.len());
     assert_eq!(Connection::begin(&server, "GET /health", &[]).await?.outcome().await?, "200");
+    let mut refresh = Connection::begin(&server, "POST /_matrix/sign-on/token", &[]).await?;
+    assert!(refresh.outcome().await?.starts_with("503"), "an OAuth app would sign out");
     // Over the connection that she already has.
     ann.create_room(json!({})).await?;
     drop(held);

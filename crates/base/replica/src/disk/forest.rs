@@ -23,7 +23,6 @@ use super::{
 };
 use crate::{Caches, types::GroupId};
 
-const OPEN_FILES: usize = 900;
 /// A byte each, and they spare a point read the search of its block.
 const HASH_BUCKETS_PER_ROW: f32 = 1.33;
 pub const LARGE_VALUE_BYTES: u32 = 512;
@@ -65,7 +64,7 @@ impl Forest {
         let forest = Self {
             dir,
             cache: Arc::new(Cache::with_capacity_bytes(Caches::of_this_process().block_bytes)),
-            files: Arc::new(DescriptorTable::new(OPEN_FILES)),
+            files: Arc::new(DescriptorTable::new(halyard_files::shares().tables)),
             kept: Mutex::default(),
             buffers: Allotment::default(),
             chores: Chores::start()?,

@@ -179,6 +179,7 @@ impl Disk {
             if is_new { 0 } else { check_database(directory, scrutiny).map_err(failed)? };
         let db = Database::builder(directory.database())
             .cache_size(BLOCK_CACHE_BYTES)
+            .max_cached_files(Some(halyard_files::shares().log_tables))
             .max_journaling_size(JOURNAL_BYTES)
             .journal_compression(CompressionType::None)
             .manual_journal_persist(true)

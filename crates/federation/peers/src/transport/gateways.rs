@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use halyard_model::{Error, Json, Result};
-use reqwest::{Client, Url};
+use reqwest::{Method, Request, Url};
 use ruma::{OwnedServerName, ServerName};
 
-use super::{Transport, read_body, response_to};
-use crate::{Clearance, Peers, address::permits, answers};
+use super::{Transport, read_body, unreached};
+use crate::{Clearance, Dialer, Peers, address::permits, answers};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -16,7 +16,7 @@ const ANSWER_BYTES: usize = 64 << 10;
 
 impl Transport {
     /// A gateway whose host is a listed peer is reached at the operator's URL for it, with its own path and query.
-    fn gateway(&self, url: &str) -> Result<(&Client, OwnedServerName, Url)> {
+    fn gateway(&self, url: &str) -> Result<(&Dialer, OwnedServerName, Url)> {
         let refusal = || {
             Error::invalid_param(format!("`url` must be https://HOST{PATH}, at a public address"))
         };
@@ -48,12 +48,11 @@ impl Peers {
         body: &Json,
         clearance: Clearance<'_>,
     ) -> Result<Option<Bytes>> {
-        let (client, name, url) = self.transport().await?.gateway(url)?;
-        let (request, body) = (client.post(url).timeout(PATIENCE), body.as_str().to_owned().into());
-        let Some(response) = clearance.send(request, body, |it| response_to(&name, it)).await
-        else {
-            return Ok(None);
-        };
-        answers::of_gateway(&name, read_body(response?, ANSWER_BYTES).await?).map(Some)
+        let (dialer, name, url) = self.transport().await?.gateway(url)?;
+        let (request, body) = (Request::new(Method::POST, url), body.as_str().to_owned().into());
+        let sent = clearance.send(request, body, |it| dialer.send("pushes", it, PATIENCE));
+        let Some(response) = sent.await else { return Ok(None) };
+        let response = response.map_err(|error| unreached(&name, &error))?;
+        answers::of_gateway(&name, read_body(response, ANSWER_BYTES).await?).map(Some)
     }
 }

@@ -205,3 +205,41 @@ async fn only_an_answer_is_too_large_for_good_and_a_web_page_is_not() {
         assert_eq!(read.unwrap_err().is_refusal(), is_refusal, "{body}");
     }
 }
+
+#[tokio::test]
+async fn a_connection_is_used_again_unless_its_host_has_closed_it() {
+    let mut net = Internet::new();
+    let closing = Router::new().route("/close", get(async || [("connection", "close")]));
+    net.host(("a.test", 8448), "a.test", closing).await;
+    let transport = Transport::new(&net.settings(), Arc::new(net.dns.clone()), ANYWHERE).unwrap();
+    let identity = Identity::new("us.test".try_into().unwrap(), &[1; 32]);
+    for (path, connections) in [("/host", 1), ("/host", 1), ("/close", 1), ("/host", 2)] {
+        let (server, request) = ("a.test".try_into().unwrap(), (Method::GET, path, Bytes::new()));
+        let response = transport.begin(&identity, server, request, Limits::USUAL.time).await;
+        response.unwrap().bytes().await.unwrap();
+        assert_eq!(net.connections.load(Ordering::SeqCst), connections);
+    }
+}
+
+/// Its end would otherwise pass for that of an answer without a length.
+#[tokio::test]
+async fn a_connection_is_closed_on_time_though_nobody_reads_and_its_answer_then_fails() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}/", listener.local_addr().unwrap()).parse().unwrap();
+    let host = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket.write_all(b"HTTP/1.1 200 OK\r\n\r\nthe start").await.unwrap();
+        socket
+    };
+    let time = Duration::from_secs(600);
+    let dialer = Dialer::new(Trust::new(Vec::new()).unwrap(), OperatorsNames, time);
+    let (response, mut socket) =
+        tokio::join!(dialer.send("test", Request::new(Method::GET, url), time), host);
+    tokio::time::pause();
+    tokio::time::sleep(time).await;
+    socket.read_to_end(&mut Vec::new()).await.unwrap();
+    assert!(response.unwrap().bytes().await.unwrap_err().is_timeout());
+}
