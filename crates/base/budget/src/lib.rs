@@ -20,6 +20,7 @@ mod principal;
 mod queue;
 mod ranks;
 mod resources;
+mod sharing;
 mod streaming;
 mod tab;
 mod throttle;
@@ -39,10 +40,11 @@ pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use places::{Holding, Places};
 pub use principal::Principal;
 pub use resources::Resources;
+pub use sharing::{SharedRead, holding};
 pub use streaming::{deferring, deferring_tag, must_stream};
 pub use tab::{
-    charge, charged, clear_tab, has_tab, largest_answer, may_stream, memory_for, note, reading,
-    refund, reserve, too_large,
+    asking, charge, charged, clear_tab, has_tab, largest_answer, may_stream, memory_for, note,
+    reading, refund, reserve, too_large,
 };
 pub use throttle::Throttle;
 pub use throughput::Throughput;

@@ -12,13 +12,17 @@ use std::{
 };
 
 use halyard_model::{Error, Result};
-use tokio::{sync::Mutex, task::yield_now};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    task::yield_now,
+};
 
 use crate::{
     context::{CONTEXT, stop_taking_turns},
     deferring_tag,
     drawn::Drawn,
-    must_stream,
+    must_stream, requeue,
+    sharing::wait_for_memory,
 };
 
 /// As stored. Building it takes half of a node with 4 GiB.
@@ -30,6 +34,8 @@ const COPIES: usize = 4;
 const FREE_BYTES: usize = 1 << 20;
 /// A step that deals with this much may keep its thread for long.
 const HEAVY_BYTES: usize = 8 << 20;
+/// Of one request's large queries, so many bytes are under way at once. A larger one goes alone.
+const ASKED_AT_ONCE_BYTES: usize = 4 << 20;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -48,6 +54,7 @@ pub(crate) struct Tab {
     /// Behind a lock, so that of a request's concurrent reads only one waits for the budget.
     share: OnceCell<Arc<Mutex<Drawn>>>,
     may_stream: Cell<bool>,
+    asking: OnceCell<Arc<Semaphore>>,
 }
 
 impl Tab {
@@ -124,6 +131,19 @@ pub async fn reserve<T>(bytes: usize, work: impl Future<Output = Result<T>>) -> 
     work.await
 }
 
+/// Runs a read whose query is large, and takes `bytes` as it is sent. A request may put the same list to
+/// every partition, so only a few of those are under way at once, here and at the stores.
+pub async fn asking<T>(bytes: usize, read: impl Future<Output = Result<T>>) -> Result<T> {
+    let open = || Arc::new(Semaphore::new(ASKED_AT_ONCE_BYTES));
+    let Some(room) = with_open(|tab| tab.asking.get_or_init(open).clone()) else {
+        return read.await;
+    };
+    // Measuring each query takes a while.
+    requeue().await;
+    let _room = room.acquire_many(bytes.min(ASKED_AT_ONCE_BYTES) as u32).await;
+    reserve(memory_for(bytes), read).await
+}
+
 /// Runs a read from a store, which must [`reserve`] before it asks for a large reply.
 pub async fn reading<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
     struct UnderWay;
@@ -164,7 +184,7 @@ async fn draw_on_budget() -> Result<()> {
         let open = || Arc::new(Mutex::new(Drawn::nothing(context.resources)));
         (context.tab.share.get_or_init(open).clone(), context.principal.get())
     });
-    share.lock().await.raise_to(principal, owed()).await?;
+    wait_for_memory(async { share.lock().await.raise_to(principal, owed()).await }).await?;
     end_step_if_too_light().await;
     Ok(())
 }
@@ -284,6 +304,18 @@ mod tests {
             assert!(step_is_heavy(), "it would parse another server's answer here");
         };
         on_a_tab(async { tokio::join!(read(100, 1), large) }).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_queries_are_charged_and_go_a_few_at_a_time() {
+        let ask = |_| {
+            asking(FREE_BYTES, async {
+                sleep(Duration::from_millis(1)).await;
+                Ok(charged())
+            })
+        };
+        let charges = on_a_tab(futures::future::try_join_all((0..128).map(ask))).await.unwrap();
+        assert_eq!(charges.into_iter().max(), Some(memory_for(ASKED_AT_ONCE_BYTES)));
     }
 
     #[tokio::test]

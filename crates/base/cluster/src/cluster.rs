@@ -275,7 +275,7 @@ impl Cluster {
         partition: PartitionId,
         query: Q,
     ) -> Result<Q::Reply> {
-        reads::read(&self.0.links, None, frontier, partition, query).await
+        reads::read(&self.0.links, None, frontier, partition, &query).await
     }
 
     /// The same for one of a crowd of reads, which [share their calls](crate::read_batches). The
@@ -286,13 +286,13 @@ impl Cluster {
         partition: PartitionId,
         query: Q,
     ) -> Result<Q::Reply> {
-        reads::read(&self.0.links, Some(&self.0.read_batches), frontier, partition, query).await
+        reads::read(&self.0.links, Some(&self.0.read_batches), frontier, partition, &query).await
     }
 
     /// Asks every partition. The replies are in the order of the partitions.
     pub async fn read_all<Q: Query>(&self, frontier: &Frontier, query: Q) -> Result<Vec<Q::Reply>> {
         let ids = frontier.map.partition_ids();
-        try_join_all(ids.map(|id| self.read_partition(frontier, id, query.clone()))).await
+        try_join_all(ids.map(|id| reads::read(&self.0.links, None, frontier, id, &query))).await
     }
 
     /// The bodies of commits that the log has ordered, with `None` for each large one. Concurrent

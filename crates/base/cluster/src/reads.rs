@@ -12,14 +12,30 @@ use crate::{links::Links, read_batches::ReadBatches};
 
 pub const FIRST_ALLOWANCE_BYTES: usize = 256 << 10;
 const GROWTH: usize = 16;
+const LARGE_QUERY_BYTES: usize = 16 << 10;
 
-/// With `batches`, the first attempt at a short read goes in one of them.
+/// With `batches`, the first attempt at a short read goes in one of them. `query` is copied only once
+/// there is memory for that.
 pub async fn read<Q: Query>(
     links: &Links,
     batches: Option<&ReadBatches>,
     frontier: &Frontier,
     partition: PartitionId,
-    query: Q,
+    query: &Q,
+) -> Result<Q::Reply> {
+    let read = || read_reply(links, batches, frontier, partition, query);
+    match postcard::experimental::serialized_size(query).unwrap_or_default() {
+        ..LARGE_QUERY_BYTES => read().await,
+        bytes => Box::pin(budget::asking(bytes, read())).await,
+    }
+}
+
+async fn read_reply<Q: Query>(
+    links: &Links,
+    batches: Option<&ReadBatches>,
+    frontier: &Frontier,
+    partition: PartitionId,
+    query: &Q,
 ) -> Result<Q::Reply> {
     if partition.0 >= frontier.map.partition_count() {
         return Err(Error::unavailable(format!("partition-{partition} is of another history")));
@@ -28,7 +44,7 @@ pub async fn read<Q: Query>(
     let ask = async |allowance: Allowance| {
         let horizon = || frontier.horizon(partition);
         let batched = match batches.filter(|_| !(allowance.is_raised || query.is_heavy())) {
-            Some(batches) => Box::pin(batches.ask(partition, horizon(), &query)).await?,
+            Some(batches) => Box::pin(batches.ask(partition, horizon(), query)).await?,
             None => None,
         };
         let read = || Read { partition, horizon: horizon(), allowance, query: query.clone() };

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use std::sync::Arc;
+
 use halyard_model::{CommitNo, Format, PartitionId};
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
@@ -62,10 +64,11 @@ pub struct Wanted {
     /// As it was typed.
     pub term: String,
     pub keys: Vec<Key>,
-    pub senders: Option<Vec<OwnedUserId>>,
-    pub not_senders: Vec<OwnedUserId>,
+    /// These lists may be long, so all partitions' queries share them.
+    pub senders: Option<Arc<[OwnedUserId]>>,
+    pub not_senders: Arc<[OwnedUserId]>,
     /// Only their messages are left out, and not their changes of state.
-    pub ignored: Vec<OwnedUserId>,
+    pub ignored: Arc<[OwnedUserId]>,
     pub has_url: Option<bool>,
     /// Otherwise every rank is 0.
     pub is_ranked: bool,

@@ -204,13 +204,13 @@ impl<'a> Search<'a> {
         rooms: &'a FxHashMap<u64, Room<'a>>,
     ) -> Self {
         let (wanted, hashes) =
-            (&query.wanted, |users: &Vec<OwnedUserId>| users.iter().map(hash).collect());
+            (&query.wanted, |users: &[OwnedUserId]| users.iter().map(hash).collect());
         Self {
             sought,
             wanted,
             rooms,
             user: hash(&query.user),
-            senders: wanted.senders.as_ref().map(hashes),
+            senders: wanted.senders.as_deref().map(hashes),
             not_senders: hashes(&wanted.not_senders),
             ignored: hashes(&wanted.ignored),
             best: BinaryHeap::new(),

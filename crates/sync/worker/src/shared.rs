@@ -210,7 +210,7 @@ impl<B: Backend> Shared<B> {
         let partition = frontier.map.partition_of(query.owner());
         let reads = || Semaphore::new(CATCH_UP_READ_PERMITS);
         self.counters.store_reads.increment(1);
-        let _permit = match CATCHING_UP.try_get() {
+        let permit = match CATCHING_UP.try_get() {
             Ok(Reading::InBatches) => {
                 return Box::pin(self.backend.read_in_batch(frontier, partition, query)).await;
             }
@@ -219,7 +219,7 @@ impl<B: Backend> Shared<B> {
             }
             Err(_) => None,
         };
-        self.backend.read(frontier, partition, query).await
+        halyard_budget::holding(permit, self.backend.read(frontier, partition, query)).await
     }
 }
 

@@ -168,8 +168,8 @@ impl Criteria {
         Wanted {
             term: self.term.clone(),
             keys,
-            senders: self.filter.senders.clone(),
-            not_senders: self.filter.not_senders.clone(),
+            senders: self.filter.senders.as_deref().map(Into::into),
+            not_senders: self.filter.not_senders.as_slice().into(),
             ignored: ignored.into_iter().collect(),
             has_url: self.filter.url_filter.map(|it| it == UrlFilter::EventsWithUrl),
             is_ranked: self.is_ranked,

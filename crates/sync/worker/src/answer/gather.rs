@@ -6,9 +6,9 @@
 use std::sync::Arc;
 
 use halyard_answer::StateList;
-use halyard_model::Result;
+use halyard_budget::{SharedRead, holding};
+use halyard_model::{Error, Result};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 
 #[derive(Default)]
 pub struct Gathering {
@@ -19,7 +19,7 @@ pub struct Gathering {
 #[derive(Default)]
 struct Round {
     users: Mutex<Vec<String>>,
-    read: OnceCell<Result<Arc<StateList>>>,
+    read: SharedRead<Result<Arc<StateList>>>,
 }
 
 impl Gathering {
@@ -34,8 +34,8 @@ impl Gathering {
             next.users.lock().extend(users.iter().map(|&user| user.to_owned()));
             next.clone()
         };
-        let read = || async {
-            let _gathering = self.gathering.lock().await;
+        let read = async {
+            let gathering = self.gathering.lock().await;
             // A round is closed already if the caller that began to read it has gone.
             if let mut next = self.next.lock()
                 && Arc::ptr_eq(&next, &round)
@@ -43,8 +43,12 @@ impl Gathering {
                 *next = Arc::default();
             }
             let users = round.users.lock().clone();
-            read(users).await
+            // A refusal or a lack of memory is the reader's own, and the next one tries.
+            match holding(gathering, read(users)).await {
+                Err(error) if !matches!(error, Error::Unavailable(_)) => Err(error),
+                read => Ok(read),
+            }
         };
-        round.read.get_or_init(read).await.clone()
+        round.read.get_or_read(read).await?
     }
 }

@@ -7,6 +7,7 @@
 
 use std::{
     any::Any,
+    collections::HashMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -14,7 +15,9 @@ use std::{
 };
 
 use halyard_answer::Selection;
+use halyard_budget::SharedRead;
 use halyard_model::{Cursor, Epoch, PartitionId, Position, Result};
+use parking_lot::Mutex;
 use quick_cache::{
     DefaultHashBuilder, OptionsBuilder, Weighter,
     sync::{Cache, DefaultLifecycle},
@@ -136,7 +139,27 @@ impl Weighter<Key, Held> for ByWeight {
     }
 }
 
-pub struct Memo(Cache<Key, Held, ByWeight>);
+pub struct Memo {
+    kept: Cache<Key, Held, ByWeight>,
+    reads: Mutex<HashMap<Key, Arc<SharedRead<Held>>>>,
+}
+
+/// One who needs a key's read. The last takes that off the list.
+struct Reader<'a> {
+    memo: &'a Memo,
+    key: &'a Key,
+    read: Option<Arc<SharedRead<Held>>>,
+}
+
+impl Drop for Reader<'_> {
+    fn drop(&mut self) {
+        let (mut reads, own) = (self.memo.reads.lock(), self.read.take());
+        drop(own);
+        if reads.get(self.key).is_some_and(|read| Arc::strong_count(read) == 1) {
+            reads.remove(self.key);
+        }
+    }
+}
 
 impl Memo {
     pub fn new(bytes: u64) -> Self {
@@ -147,30 +170,31 @@ impl Memo {
             .build()
             .expect("the options are complete");
         let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
-        Self(Cache::with_options(options, ByWeight, hasher, lifecycle))
+        let kept = Cache::with_options(options, ByWeight, hasher, lifecycle);
+        Self { kept, reads: Mutex::default() }
     }
 
     pub fn get<T: Any + Send + Sync>(&self, key: &Key) -> Option<Arc<T>> {
-        self.0.get(key).map(typed)
+        self.kept.get(key).map(typed)
     }
 
     pub fn insert<T: Any + Send + Sync>(&self, key: Key, value: Arc<T>, weight: usize) {
-        self.0.insert(key, held(value, weight));
+        self.kept.insert(key, held(value, weight));
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.iter().map(|(_, held)| held.bytes()).sum()
+        self.kept.iter().map(|(_, held)| held.bytes()).sum()
     }
 
     /// Drops what has not been used since the last call, down to its resting size.
     pub async fn shrink(&self) {
         let mut bytes = self.bytes();
-        for (key, held) in self.0.iter() {
-            if bytes <= self.0.capacity() / RESTING_PART {
+        for (key, held) in self.kept.iter() {
+            if bytes <= self.kept.capacity() / RESTING_PART {
                 return;
             }
             if !held.is_used.swap(false, Relaxed) {
-                self.0.remove(&key);
+                self.kept.remove(&key);
                 bytes = bytes.saturating_sub(held.bytes());
             }
             tokio::task::consume_budget().await;
@@ -179,7 +203,7 @@ impl Memo {
 
     /// Does nothing if another value has taken its place.
     pub fn forget<T>(&self, key: &Key, value: &Arc<T>) {
-        self.0
+        self.kept
             .remove_if(key, |held| std::ptr::addr_eq(Arc::as_ptr(&held.value), Arc::as_ptr(value)));
     }
 
@@ -198,14 +222,24 @@ impl Memo {
         }
         let reading = async move {
             let Some(key) = key else { return Ok(read().await?.0) };
-            let guard = match self.0.get_value_or_guard_async(&key).await {
-                Ok(held) => return Ok(typed(held)),
-                Err(guard) => guard,
+            let shared = self.reads.lock().entry(key.clone()).or_default().clone();
+            let reader = Reader { memo: self, key: &key, read: Some(shared) };
+            let shared = reader.read.as_ref().expect("it is taken only by drop");
+            let read = async {
+                let held = match self.kept.get(&key) {
+                    Some(held) => held,
+                    None => {
+                        let (value, weight) = read().await?;
+                        let held = held(value, weight);
+                        self.kept.insert(key.clone(), held.clone());
+                        held
+                    }
+                };
+                // Whoever comes after the value has been forgotten must not get it.
+                self.reads.lock().remove(&key);
+                Ok(held)
             };
-            let (value, weight) = read().await?;
-            // This fails only if the entry was replaced meanwhile, by the same fact.
-            _ = guard.insert(held(value.clone(), weight));
-            Ok(value)
+            shared.get_or_read(read).await.map(typed)
         };
         Box::pin(reading).await
     }
