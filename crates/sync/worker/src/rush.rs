@@ -85,7 +85,7 @@ impl State {
     }
 }
 
-/// A device with a token, whose user is being loaded.
+/// A device with a sync token that this cluster has signed, whose user is being loaded.
 pub struct Returning<'a> {
     rush: &'a Rush,
     pub is_served: bool,

@@ -217,7 +217,9 @@ impl<B: Backend> Worker<B> {
             poller.listener = None;
         }
         let is_cold = || self.0.known_user(&access.user).is_none_or(|it| it.loaded_at().is_none());
-        let is_returning = !has_parked && matches!(poller.token, Ok(Some(_))) && is_cold();
+        // The access token cannot be checked before its user is loaded, and anyone can make up Synapse's `since`.
+        let has_synced = matches!(&poller.token, Ok(Some(token)) if !token.is_of_synapse());
+        let is_returning = !has_parked && has_synced && is_cold();
         let mut returning = is_returning.then(|| self.0.rush.join());
         loop {
             let user = match &poller.listener {

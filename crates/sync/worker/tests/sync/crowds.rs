@@ -179,3 +179,24 @@ async fn a_device_that_another_worker_has_just_answered_is_loaded_ahead_of_the_c
         answer = arrives_late => assert!(answer.is_ok()),
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_crowd_with_our_own_sync_tokens_holds_writes_back_after_a_start() {
+    for is_made_up in [false, true] {
+        let world = World::new();
+        let mut ann = Client::new(&world, "ann");
+        ann.sync(&world.worker()).await;
+        if is_made_up {
+            ann.params.since = Some("s1_1_1_1_1_1_1_1_1".into());
+        }
+        let crowd = vec![ann; 300];
+        let worker = world.worker();
+        let returning = join_all(crowd.iter().map(|client| client.ask(&worker)));
+        let write = async {
+            sleep(Duration::from_millis(1)).await;
+            worker.let_devices_return(Duration::ZERO).await
+        };
+        world.lock().delays_ms = vec![100; 1000];
+        assert_eq!(tokio::join!(returning, write).1.is_ok(), is_made_up);
+    }
+}
