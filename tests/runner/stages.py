@@ -32,7 +32,9 @@ BUILDS: dict[str, tuple[list[str], list[str]]] = {
     # It reads the folder that the builds below write to.
     "dependencies_of_last_release": ([], ["binary"]),
     "last_release": (WHEN_IDLE, ["dependencies_of_last_release"]),
-    "test_binaries": (SOON, ["dependencies_of_last_release", "tools"]),
+    "dependencies_of_0_5_0": ([], ["binary"]),
+    "0_5_0": (WHEN_IDLE, ["dependencies_of_0_5_0"]),
+    "test_binaries": (SOON, ["dependencies_of_last_release", "dependencies_of_0_5_0", "tools"]),
     "doc_tests": (SOON, ["test_binaries"]),
     "next_release": (SOON, ["test_binaries"]),
 }
@@ -76,13 +78,14 @@ def rust_tests(stage: str, *selection: str) -> Iterator[Job]:
             )
 
 
-def script(stage: str, play: str, *, holds: bool) -> Job:
+def script(stage: str, play: str, *, holds: bool, release: Path = LAST_RELEASE) -> Job:
     """A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 and `HOLDS` when it
     does not, and with 2 when it cannot tell."""
     paths = f"{SCRIPTS / 'kit'}:{SCRIPTS}:{TESTS}"
-    environment = {"PYTHONPATH": paths, "LAST_RELEASE": str(LAST_RELEASE)}
+    environment = {"PYTHONPATH": paths, "LAST_RELEASE": str(release)}
     command = [PYTHON, "-B", *play.split()]
     job = Job(stage, play, command, SCRIPTS, environment, patience_s=600, cost=Cost(20, 5))
+    job.on_disk = "# Needs a real disk." in (SCRIPTS / play.split()[0]).read_text()
     if holds:
         return replace(job, prints="^HOLDS.*")
     advice = "If it is fixed, move it to fixed/ and delete its known issue."
@@ -103,7 +106,7 @@ def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> I
         for options in ["", *lines_of(path, "Also")]:
             holds[f"{path.relative_to(SCRIPTS)} {options}".strip()] = True
     for play, is_fixed in holds.items():
-        if ("upgraded/" in play) == of_upgrade:
+        if ("upgraded/" in play) == of_upgrade and "half_upgraded/" not in play:
             yield script(stage, play + " --control" * control, holds=is_fixed or control)
 
 
@@ -113,6 +116,23 @@ def older_release(stage: str) -> Iterator[Job]:
         if path.parent.name == "from_0_4_0" or "# Begins on 0.4.0 too." in path.read_text():
             for options in ["", *lines_of(path, "There also")]:
                 yield script(stage, f"{path.relative_to(SCRIPTS)} {options}".strip(), holds=True)
+
+
+def from_0_5_0(stage: str) -> Iterator[Job]:
+    """The scripts about the time in which a cluster still has format 6."""
+    if not (release := TARGET / "0.5.0/halyard").exists():
+        print("Not played: this checkout lacks the history that holds release 0.5.0.")
+        return
+    for path in sorted(SCRIPTS.glob("*upgraded/**/*.py")):
+        is_open = path.parent.name == "half_upgraded"
+        if (
+            is_open
+            or path.parent.name == "from_0_5_0"
+            or "# Begins on 0.5.0 too." in path.read_text()
+        ):
+            for options in ["", *lines_of(path, "Also")]:
+                play = f"{path.relative_to(SCRIPTS)} {options}".strip()
+                yield script(stage, play, holds=not is_open, release=release)
 
 
 def last_release(stage: str) -> Iterator[Job]:
@@ -214,6 +234,7 @@ STAGES = {
     "tests": rust_stage(["test_binaries"], "not binary(upgrade)"),
     "upgrade": rust_stage(["next_release"], "binary(upgrade) - test(last_release)"),
     "last_release": Stage([*SERVERS, "test_binaries", "last_release"], last_release),
+    "from_0_5_0": Stage([*SERVERS, "0_5_0"], from_0_5_0),
     "checks": Stage(["lint_rust", "lint_scripts", "doc_tests"], lambda _: iter(())),
 }
 # These run only when they are named.

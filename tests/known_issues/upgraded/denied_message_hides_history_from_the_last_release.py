@@ -5,6 +5,8 @@ leave. Dave joins from d.test, which runs LAST_RELEASE, and pages back. The faul
 `--control` nobody is denied.
 """
 
+# Begins on 0.5.0 too.
+
 import os
 
 from denied_history import page_past_spam

@@ -5,6 +5,8 @@ d.test joins and pages back. The upgrade is finalized, and Erin of e.test does t
 either gets a message empty, or that Bob of b.test reads one. With `--control` nobody is denied.
 """
 
+# Begins on 0.5.0 too.
+
 import os
 
 from bridge_kit import operate

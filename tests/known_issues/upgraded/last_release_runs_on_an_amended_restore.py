@@ -7,6 +7,8 @@
 With --control this build starts on it.
 """
 
+# Begins on 0.5.0 too.
+
 import asyncio
 import os
 

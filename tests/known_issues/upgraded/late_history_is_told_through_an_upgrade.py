@@ -5,6 +5,8 @@ history there, one after the upgrade, and two after the finalize. The fault is t
 at the end, or that a first sync has no events once the upgrade is finalized.
 """
 
+# Begins on 0.5.0 too.
+
 import os
 from urllib.parse import unquote
 

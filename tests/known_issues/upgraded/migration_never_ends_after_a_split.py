@@ -7,6 +7,7 @@
 With --control the rooms have no alias.
 """
 
+# Begins on 0.5.0 too.
 # Begins on 0.4.0 too.
 
 import asyncio

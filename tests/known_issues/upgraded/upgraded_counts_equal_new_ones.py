@@ -4,6 +4,7 @@ Ann writes plain messages, mentions, notices, edits, reactions and thread replie
 The same is done on the last release, which is then upgraded, and on this one. With --control both begin with this release.
 """
 
+# Begins on 0.5.0 too.
 # Begins on 0.4.0 too.
 
 import asyncio

@@ -7,6 +7,8 @@
 With `--control` the store is upgraded first.
 """
 
+# Begins on 0.5.0 too.
+
 import json
 import os
 
