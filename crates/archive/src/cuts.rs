@@ -103,6 +103,9 @@ pub struct Cut {
     /// Those that have encrypted since the tracks began.
     pub keys: Option<BTreeSet<KeyId>>,
     pub kept: Option<Kept>,
+    /// Rises whenever a cut follows one of another history, since a history can return after an
+    /// interlude. Release 0.6.0 writes none.
+    pub turn: Option<u64>,
 }
 
 pub fn span_folder(span: u32) -> String {

@@ -120,12 +120,21 @@ impl Moment {
         self.cut.name.is_whole || self.cut.tracks.get(&id).is_some_and(|it| it.is_at(target))
     }
 
-    /// `None` if the archive has no later cut.
-    pub async fn sequel(&self) -> Result<Option<Sequel>> {
+    /// `None` if there is no later cut. This moment may be in a copy of the `configured` archive, and
+    /// that then counts if it has gone further.
+    pub async fn sequel(&self, configured: Option<Objects>) -> Result<Option<Sequel>> {
+        let find = |objects| Sequel::find(objects, self.cut.frontier.clone(), self.cut.history);
+        if let Some(configured) = configured.filter(|it| it.place() != self.objects.place())
+            && let Some(newest) = configured.newest(|_| true).await?
+            && !self.objects.cuts_in(newest.round.span).await?.contains(&newest)
+            && let Some(sequel) = find(configured).await?
+        {
+            return Ok(Some(sequel));
+        }
         if self.objects.newest(|_| true).await? == Some(self.cut.name) {
             return Ok(None);
         }
-        Sequel::find(self.objects.clone(), self.cut.frontier.clone(), self.cut.history).await
+        find(self.objects.clone()).await
     }
 
     /// See [`history_of`](crate::history_of).
@@ -263,7 +272,8 @@ impl Moment {
             self.fetch(id, parts, async |_, _| Ok(())).await?;
             self.walk(id, slices, None, async |_| Ok(())).await
         };
-        self.for_each(&self.frontier.map.partition_ids().collect_vec(), verify).await
+        let ids = self.frontier.map.partition_ids().filter(|id| self.has(*id));
+        self.for_each(&ids.collect_vec(), verify).await
     }
 
     /// The same as far as that needs no secret: every object is there, and matches its checksum.

@@ -143,6 +143,10 @@ impl Leader<'_> {
         let terms = frontier.least_terms.iter().copied().chain(self.warden.log_term());
         let generations = terms.map(Generation::of).chain(tip.as_ref().map(|tip| tip.generation));
         let generation = generations.max().unwrap_or_default();
+        let history = Some(history_of(&frontier));
+        let turn = tip.as_ref().map_or(0, |tip| {
+            tip.turn.unwrap_or_default() + u64::from(!tip.is_of(frontier.epoch, history))
+        });
         tip.take_if(|_| is_copy);
         let mut keys = tip.as_ref().and_then(|tip| tip.keys.clone()).unwrap_or_default();
         keys.extend(self.objects.cipher.key_id());
@@ -175,7 +179,8 @@ impl Leader<'_> {
             name: CutName { round, time_ms, is_whole, random: rand::random() },
             replaced: frontier.replaced.to_vec(),
             owner: Some(self.owner.clone()),
-            history: Some(history_of(&frontier)),
+            history,
+            turn: Some(turn),
             seat: self.warden.site.seat.clone(),
             keys: Some(keys),
             kept,

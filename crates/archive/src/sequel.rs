@@ -71,6 +71,15 @@ impl Kept {
         Self::new(restored, history, Rest::AmendedBy(witness))
     }
 
+    /// Whether the restore has taken in all of `newest`, or was told to give it up.
+    pub(crate) async fn covers(&self, objects: &Objects, newest: &Cut) -> Result<bool> {
+        let Rest::AmendedBy(name) = self.rest else { return Ok(true) };
+        let commits =
+            |cut: &Cut| cut.frontier.partitions.iter().map(|it| (it.commit, it.hash)).collect_vec();
+        let witness = unless_lost(objects.cut(name).await)?;
+        Ok(witness.is_some_and(|it| commits(&it) == commits(newest)))
+    }
+
     fn new(restored: &Frontier, history: Option<Era>, rest: Rest) -> Self {
         Self { epoch: restored.epoch, history, position: restored.position, rest }
     }
@@ -87,7 +96,7 @@ pub struct Amender<'a> {
 }
 
 impl Sequel {
-    /// `None` if the archive holds nothing of the `restored` history, or of one that replaced it.
+    /// `None` if the archive holds nothing that is kin to the `restored` history.
     pub async fn find(
         objects: Objects,
         restored: Frontier,
@@ -98,9 +107,19 @@ impl Sequel {
             names.extend(objects.cuts_in(span).await?);
         }
         let newest = *names.last().with_context(|| format!("{objects} holds no restore point"))?;
+        let (mut left, mut runs) = (&names[..], Vec::<(Cut, Cut)>::new());
+        while let Some((first, last)) = take_run(&objects, &mut left).await? {
+            match runs.last_mut().filter(|(it, _)| first.is_of(it.frontier.epoch, it.history)) {
+                Some((_, end)) => *end = last,
+                None => runs.push((first, last)),
+            }
+        }
         let mut all = Vec::new();
-        while let Some(stretch) = take_stretch(&objects, &mut names).await? {
-            all.push(stretch);
+        for (first, last) in runs {
+            let own = names.iter().filter(|it| (first.name..=last.name).contains(*it));
+            let whole = first_readable(&objects, own.rev().filter(|it| it.is_whole)).await?;
+            let ends = [last].into_iter().chain(whole).dedup_by(|a, b| a.name == b.name);
+            all.push((first, ends.collect_vec()));
         }
         let lasts = Vec::from_iter(all.iter().map(|(_, ends)| &ends[0]));
         ensure!(
@@ -108,10 +127,7 @@ impl Sequel {
             "{newest} in {objects} is damaged"
         );
         let is_own = |first: &Cut| first.is_of(restored.epoch, history);
-        let follows = |it: &Cut| it.replaced.contains(&restored.epoch);
-        let Some(own) = all.iter().position(|(first, _)| is_own(first) || follows(first)) else {
-            return Ok(None);
-        };
+        let Some(own) = first_witness(&lasts, &restored, history) else { return Ok(None) };
         let given_up = given_up(&lasts);
         let stretches = (own..all.len()).rev().filter(|nth| !given_up[*nth]).map(|nth| {
             let (first, ends) = &all[nth];
@@ -129,6 +145,19 @@ impl Sequel {
     /// For the cuts of the restored cluster.
     pub fn kept(&self) -> Kept {
         self.kept
+    }
+
+    /// Of the archive's latest point.
+    pub fn time_ms(&self) -> Option<u64> {
+        Some(self.stretches.first()?.ends[0].name.time_ms)
+    }
+
+    /// Reads every byte of the witnesses.
+    pub async fn verify(&self) -> Result<()> {
+        for cut in self.stretches.iter().flat_map(|it| &it.ends) {
+            Moment::of(self.objects.clone(), cut.clone()).verify().await?;
+        }
+        Ok(())
     }
 
     /// Returns whether the archive ever had each witness's moment of every partition.
@@ -213,6 +242,16 @@ impl Sequel {
     }
 }
 
+/// Of the stretches with these last cuts. The archive may lack the restored history itself, as when it
+/// was begun after the folders were copied, or the backup is a rehearsal's.
+fn first_witness(lasts: &[&Cut], restored: &Frontier, history: Option<Era>) -> Option<usize> {
+    let epoch = restored.epoch;
+    let is_kin = |cut: &&Cut| cut.lineage().any(|it| restored.replaced.contains(&it));
+    (lasts.iter().position(|it| it.is_of(epoch, history) || it.replaced.contains(&epoch)))
+        .or_else(|| lasts.iter().position(|it| it.frontier.epoch == epoch))
+        .or_else(|| lasts.iter().rposition(is_kin))
+}
+
 /// For each stretch, by its last cut, whether a later restore went back exactly to it or to before it.
 fn given_up(lasts: &[&Cut]) -> Vec<bool> {
     let mut given_up = vec![false; lasts.len()];
@@ -244,26 +283,25 @@ fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {
     log.partitions[usize::from(id.0)].commit
 }
 
-/// Takes the first stretch off `names`, and gives its first cut and its [ends](Sequel::ends).
-async fn take_stretch(
-    objects: &Objects,
-    names: &mut Vec<CutName>,
-) -> Result<Option<(Cut, Vec<Cut>)>> {
+/// Takes the first cut off `names`, with all those that are surely of its stretch, and gives the first
+/// and the last. The search needs a mark that no later stretch repeats. In cuts that have no turn, the
+/// generation at least tells a history from its return after a restore.
+async fn take_run(objects: &Objects, names: &mut &[CutName]) -> Result<Option<(Cut, Cut)>> {
     let Some(first) = first_readable(objects, names.iter()).await? else { return Ok(None) };
+    let mark = |it: &Cut| (it.frontier.epoch, it.history, it.generation, it.turn);
     let mut last = first.clone();
     let (mut low, mut high) = (names.partition_point(|it| *it <= first.name), names.len());
     while low < high {
         let middle = low.midpoint(high);
         match first_readable(objects, names[middle..high].iter()).await? {
-            Some(cut) if cut.is_of(first.frontier.epoch, first.history) => {
+            Some(cut) if mark(&cut) == mark(&first) => {
                 (low, last) = (names.partition_point(|it| *it <= cut.name), cut);
             }
             _ => high = middle,
         }
     }
-    let whole = first_readable(objects, names[..low].iter().rev().filter(|it| it.is_whole)).await?;
-    names.drain(..low);
-    Ok(Some((first, [last].into_iter().chain(whole).dedup_by(|a, b| a.name == b.name).collect())))
+    *names = &names[low..];
+    Ok(Some((first, last)))
 }
 
 async fn first_readable(

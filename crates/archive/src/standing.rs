@@ -49,7 +49,7 @@ pub use self::{
     record::{Standing, note_restore},
     site::{Seat, Site},
 };
-use crate::gathering::SILENCE;
+use crate::{Objects, gathering::SILENCE};
 
 /// For nodes that have joined or restarted.
 const SHARE_EVERY: Duration = Duration::from_secs(2);
@@ -86,6 +86,31 @@ pub struct ReadSeat;
 impl Message for ReadSeat {
     const NAME: &'static str = "standing.ReadSeat";
     type Reply = Option<Seat>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct ReadRecord;
+
+impl Message for ReadRecord {
+    const NAME: &'static str = "standing.ReadRecord";
+    type Reply = Result<Record, Declined>;
+}
+
+/// If `cluster` is a rehearsal that lacks some of what the server has archived, the time of the latest point.
+pub async fn lag_of_rehearsal(cluster: &Cluster, objects: &Objects) -> Result<Option<u64>> {
+    let Record { standing, kept, .. } = cluster.ask_log_leader(ReadRecord).await?;
+    if standing != Standing::Rehearsal {
+        return Ok(None);
+    }
+    let Some(newest) = objects.newest_readable(|_| true).await? else { return Ok(None) };
+    let log = cluster.frontier().await?;
+    let has_all = match kept {
+        // It runs on copied folders, and parted from the server when it started on them.
+        _ if newest.frontier.epoch == log.epoch => newest.frontier.position < log.whole_since,
+        Some(kept) => kept.covers(objects, &newest).await?,
+        None => false,
+    };
+    Ok((!has_all).then_some(newest.name.time_ms))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -201,7 +226,11 @@ impl Warden {
         });
         let seat = warden.site.seat.clone();
         network.on(move |ReadSeat| std::future::ready(seat.clone()));
-        let [sharing, asked, told, shunning] = [(); 4].map(|()| warden.clone());
+        let [sharing, asked, told, shunning, reading] = [(); 5].map(|()| warden.clone());
+        network.on(move |ReadRecord| {
+            let warden = reading.clone();
+            async move { warden.record().await.map_err(|_| ELSEWHERE) }
+        });
         network.on(move |ReadShunned| {
             let warden = shunning.clone();
             async move {

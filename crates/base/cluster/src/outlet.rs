@@ -14,7 +14,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::Cluster;
+use crate::{Cluster, route::Repeatable};
 
 /// For the first answer after a start, which may wait for an archive that hangs.
 const KNOWN_WITHIN: Duration = Duration::from_secs(8);
@@ -105,9 +105,16 @@ impl Cluster {
         });
     }
 
+    pub async fn ask_log_leader<T: Send + 'static>(
+        &self,
+        message: impl Repeatable<T>,
+    ) -> Result<T> {
+        self.links().ask_log_leader(message).await
+    }
+
     /// Asks the log's leader.
     pub async fn acting(&self) -> Result<Acting> {
-        self.links().ask_log_leader(GetActing).await
+        self.ask_log_leader(GetActing).await
     }
 
     /// Every worker keeps asking, ten times a second while the cluster starts. A relay of format 6
@@ -121,7 +128,7 @@ impl Cluster {
 
     /// Returns once a majority of the log's nodes has it.
     pub async fn decide(&self, decision: Decision) -> Result<()> {
-        self.links().ask_log_leader(decision).await
+        self.ask_log_leader(decision).await
     }
 }
 

@@ -140,7 +140,11 @@ enum Command {
     /// After a restore, allow new accounts again. First give lost accounts back to their owners
     ReopenNames,
     /// Turn a rehearsal into the real server. Stop the old cluster first
-    TakeOver,
+    TakeOver {
+        /// Go ahead, although the old cluster has archived later writes and logouts, which are then undone
+        #[arg(long)]
+        exactly: bool,
+    },
     /// Resume archiving to a folder or bucket whose earlier contents are gone for good
     AcceptArchive,
     /// Tell stopped nodes that their disks were put back to a snapshot
@@ -256,9 +260,8 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             backup::restore(&configs()?, source, &purpose).await?;
         }
         Command::ReopenNames => closed_names::reopen(&remote()?).await?,
-        Command::TakeOver => {
-            remote()?.visit().await?.decide(Decision::TakeOver).await?;
-            println!("This cluster is now the real server.");
+        Command::TakeOver { exactly } => {
+            backup::take_over(&remote()?.visit().await?, &current_configs()?[0], exactly).await?;
         }
         Command::AcceptArchive => {
             remote()?.visit().await?.decide(Decision::AcceptArchive).await?;

@@ -585,7 +585,8 @@ async fn a_rehearsal_beside_the_real_cluster_leaves_the_archive_alone() -> Resul
 
     // The status names the way to hand the archive over.
     site.kill(&ONE).await?;
-    rehearsal.admin("take-over").await?;
+    assert_refused(rehearsal.admin("take-over").await, "add --exactly");
+    rehearsal.admin("take-over --exactly").await?;
     rehearsal.settle().await?;
     archived(&rehearsal).await?;
     rehearsal.environment.clone_from(&site.environment);

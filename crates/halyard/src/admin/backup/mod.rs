@@ -9,6 +9,7 @@ mod create;
 mod purpose;
 mod restore;
 mod source;
+mod take_over;
 
 use std::{
     fmt,
@@ -18,7 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use halyard_archive::standing::Seat;
+use halyard_archive::{Objects, standing::Seat};
 use halyard_model::{Epoch, Era, Format, Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
@@ -32,8 +33,9 @@ pub use self::{
     purpose::Purpose,
     restore::{Source, end_restore, restore},
     source::serve,
+    take_over::take_over,
 };
-use crate::config::secrets;
+use crate::config::{Config, secrets};
 
 const MANIFEST_FILE: &str = "manifest.json";
 
@@ -154,4 +156,9 @@ impl fmt::Display for Backup {
         let (folder, position) = (self.folder.display(), frontier.position);
         write!(f, "The backup of {server_name} at position {position} in {folder}")
     }
+}
+
+fn configured_archive(config: &Config) -> Result<Option<Objects>> {
+    let Some(archive) = &config.archive else { return Ok(None) };
+    Ok(Some(archive.open()?.with_cipher(config.cluster_key()?.cipher())))
 }

@@ -27,7 +27,7 @@ use itertools::Itertools;
 use super::{
     Backup, Purpose,
     amending::{UNREADABLE, amend, partitions_read},
-    rows_file,
+    configured_archive, rows_file,
 };
 use crate::{
     config::{Config, plan::Plan, secrets},
@@ -126,7 +126,16 @@ impl Source {
         }
         match (&self, config) {
             (Self::Backup(it), _) => it.verify(it.contents.frontier.map.partition_ids())?,
-            (Self::Archive(moment), Ok(_)) => moment.verify().await?,
+            (Self::Archive(moment), Ok(config)) => {
+                moment.verify().await?;
+                let later = async {
+                    match self.sequel(&config).await? {
+                        Some(sequel) => sequel.verify().await,
+                        None => Ok(()),
+                    }
+                };
+                later.await.context("that point is intact, but only `restore --exactly` can do without the later ones")?;
+            }
             (Self::Archive(moment), Err(error)) => {
                 let why = secrets::hidden(&error.to_string());
                 eprintln!("Without cluster.key, only checksums are compared ({why}).");
@@ -138,23 +147,14 @@ impl Source {
     }
 
     async fn sequel(&self, config: &Config) -> Result<Option<Sequel>> {
-        let contents = match self {
-            Self::Archive(moment) => return moment.sequel().await,
-            Self::Backup(backup) => &backup.contents,
-        };
-        let mut found = None;
-        if let Some(archive) = &config.archive {
-            ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
-            let objects = archive.open()?.with_cipher(config.cluster_key()?.cipher());
-            found = Sequel::find(objects, contents.frontier.clone(), contents.history).await?;
+        match (self, configured_archive(config)?) {
+            (Self::Archive(moment), configured) => moment.sequel(configured).await,
+            (Self::Backup(_), None) => Ok(None),
+            (Self::Backup(backup), Some(objects)) => {
+                ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
+                Sequel::find(objects, self.log().0, backup.contents.history).await
+            }
         }
-        if found.is_none() {
-            println!(
-                "Repeat the logouts, changes of password and takedowns since the backup: no \
-                 archive knows of them."
-            );
-        }
-        Ok(found)
     }
 
     /// Without a sequel.
@@ -216,6 +216,17 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     }
     let sequel =
         if purpose.exactly { None } else { source.sequel(configs[0]).await.context(UNREADABLE)? };
+    match (sequel.as_ref().and_then(Sequel::time_ms), source) {
+        (Some(time_ms), _) => println!(
+            "The archive knows the logouts, changes of password and takedowns up to {}.",
+            time_text(time_ms)
+        ),
+        (None, Source::Backup(_)) if !purpose.exactly => println!(
+            "Repeat the logouts, changes of password and takedowns since the backup: no archive \
+             knows of them."
+        ),
+        (None, _) => {}
+    }
     let kept = sequel.as_ref().map(Sequel::kept).or_else(|| source.kept(purpose.exactly));
     let dirs = || configs.iter().map(|config| &config.node.data_dir);
     dirs().try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &name))?;

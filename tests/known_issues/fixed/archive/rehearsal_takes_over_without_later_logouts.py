@@ -1,0 +1,34 @@
+"""A rehearsal that takes over undoes no logout that the archive has, unless the operator says so (rehearsals.md).
+
+A rehearsal is restored, and a device then logs out on the server. With --control that comes first, and the takeover must succeed.
+"""
+# Also: --control
+
+from keeping_kit import archived, with_archive
+from ops import CONTROL, run, sites
+from rehearsing import fill_rehearsal, start_rehearsal
+
+
+async def main() -> list[str]:
+    async with sites("tern.test", "twin") as (real, twin):
+        with_archive(real)
+        await real.launch("node-1")
+        thief = await real.user("ann")
+        await archived(real)
+        if not CONTROL:
+            await fill_rehearsal(real, twin, "--rehearsal")
+        await thief.must("POST", "/logout", {})
+        await archived(real)
+        await real.stop()
+        if CONTROL:
+            await fill_rehearsal(real, twin, "--rehearsal")
+        await start_rehearsal(twin)
+        code, said = await twin.admin("take-over")
+        if code:
+            assert not CONTROL and "undo its later writes" in said, said
+            return []
+        await twin.in_order()
+        return ["the logged-out token works"] * ((await thief.at(twin.urls[0]).call("GET", "/account/whoami")).status != 401)
+
+
+run(main)
