@@ -89,8 +89,13 @@ pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> 
 async fn deliver_to(services: &Services, user: OwnedUserId, mut left: Vec<Delivery>) -> Result<()> {
     let mut has_begun = false;
     while !left.is_empty() {
-        let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
-        let finished = services.cluster.write(command).await;
+        // A message to all of a user's devices is stored once for each.
+        let finished = async {
+            services.quotas.require_share_left(&services.cluster, user.as_str())?;
+            let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
+            services.cluster.write(command).await
+        };
+        let finished = finished.await;
         left.drain(..finished.map_err(|error| if has_begun { error.in_doubt() } else { error })?);
         has_begun = true;
     }
@@ -122,19 +127,23 @@ fn deliveries(batch: DirectDeviceContent) -> impl Iterator<Item = (OwnedUserId, 
 
 /// Cuts one server's messages into parts of about one EDU's size, the same way each time.
 fn parts(messages: DirectDeviceMessages) -> Vec<DirectDeviceMessages> {
-    let (mut parts, mut room_left) = (Vec::<DirectDeviceMessages>::new(), 0);
-    for (user, devices) in messages {
-        for (device, content) in devices {
+    let all = messages.into_iter().flat_map(|(user, devices)| {
+        devices.into_iter().map(move |(device, content)| (user.clone(), device, content))
+    });
+    // Some servers drop a whole EDU that names a device without an id, so those are kept apart.
+    let (odd, usual): (Vec<_>, _) = all.partition(|(_, device, _)| device.to_string().is_empty());
+    let mut parts = Vec::<DirectDeviceMessages>::new();
+    for group in [usual, odd] {
+        let mut room_left = 0;
+        for (user, device, content) in group {
             let bytes = user.as_str().len() + device.to_string().len() + content.json().get().len();
-            // Some servers drop a whole EDU that names a device without an id, so that has its own.
-            let bytes = if device.to_string().is_empty() { PART_BYTES + 1 } else { bytes };
             if bytes > room_left {
                 parts.push(DirectDeviceMessages::new());
                 room_left = PART_BYTES;
             }
             room_left = room_left.saturating_sub(bytes + PUNCTUATION_BYTES);
             let part = parts.last_mut().expect("the first message starts a part");
-            part.entry(user.clone()).or_default().insert(device, content);
+            part.entry(user).or_default().insert(device, content);
         }
     }
     parts
@@ -178,4 +187,22 @@ async fn send(
     let sent = try_join(deliver(&ctx, vec![batch(0, local)]), write_all(&ctx, queued)).await;
     sent.map_err(|error| if has_parts { error.in_doubt() } else { error })?;
     Ok(send::v3::Response::new())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn devices_without_an_id_share_their_parts_only_with_each_other() {
+        let users = (0..1000).map(|n| (format!("@u{n}:far.test"), json!({ "": {}, "D": {} })));
+        let messages = serde_json::to_string(&BTreeMap::from_iter(users)).unwrap();
+        let ids_of = |part: DirectDeviceMessages| {
+            Vec::from_iter(part.into_values().flatten().map(|(device, _)| device.to_string()))
+        };
+        let parts = parts(serde_json::from_str(&messages).unwrap());
+        assert_eq!(Vec::from_iter(parts.into_iter().map(ids_of)), [["D"; 1000], [""; 1000]]);
+    }
 }

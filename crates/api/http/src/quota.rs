@@ -154,6 +154,18 @@ impl Quotas {
         }
     }
 
+    /// For each commit of a request that can store far more than its own size, since the quota may run
+    /// out on the way. The request must be safe to repeat, and is judged afresh then.
+    pub fn require_share_left(&self, cluster: &Cluster, owner: &str) -> Result<()> {
+        match payer() {
+            Some(payer) if self.refuses(&payer) => {
+                Err(Error::unavailable("the sender has used up its share of the free space"))
+            }
+            Some(payer) if payer.is_for_others() => self.require_room(cluster, [owner]),
+            _ => Ok(()),
+        }
+    }
+
     /// Such an error is ours, and says nothing of what another server has.
     pub fn is_lack_of_room(error: &Error) -> bool {
         [no_room_to_fetch(), no_room_to_join()].contains(error)

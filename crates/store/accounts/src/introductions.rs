@@ -11,7 +11,7 @@ use halyard_partition::{Builder, Job};
 use halyard_protocol::{
     accounts::ReadKeys,
     history::{MemberRoom, ReadServers},
-    outgoing::{QueueEdu, previous_updates},
+    outgoing::{QueueEdu, fetch_keys_again, previous_updates},
 };
 use ruma::{
     OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UInt, UserId,
@@ -24,6 +24,11 @@ use crate::whereabouts::Whereabouts;
 
 /// How many of a user's earlier rooms are searched for servers that need not be told.
 const ROOMS_SEARCHED: usize = 32;
+/// A job is never refused for its payer's quota, so a join may queue no more than a message could.
+/// Servers are told to fetch a longer list.
+const MOST_BYTES_SENT: usize = 64 << 10;
+/// Besides the device's keys.
+const BYTES_AN_UPDATE: usize = 512;
 /// Said to be deleted when a user has no device left to speak of.
 const NO_DEVICE: &str = "-";
 
@@ -88,6 +93,13 @@ async fn send_devices(
     if destinations.is_empty() {
         return Ok(());
     }
+    let queue = |edu| {
+        cluster.write(QueueEdu { owner: user.to_string(), destinations: destinations.clone(), edu })
+    };
+    let bytes = keys.devices.values().map(|identity| identity.as_str().len() + BYTES_AN_UPDATE);
+    if bytes.sum::<usize>() > MOST_BYTES_SENT {
+        return queue(fetch_keys_again(user.as_str(), keys.stream_id)).await;
+    }
     let none = keys.devices.is_empty().then(|| (NO_DEVICE.into(), None));
     for (device, identity) in keys.devices.into_iter().map(|(id, it)| (id, Some(it))).chain(none) {
         let stream_id = UInt::new_saturating(keys.stream_id);
@@ -95,9 +107,7 @@ async fn send_devices(
         update.prev_id = previous_updates(keys.stream_id);
         update.deleted = identity.is_none().then_some(true);
         update.keys = identity.as_ref().map(Raw::from);
-        let edu = Json::of(&Edu::DeviceListUpdate(update));
-        let (owner, destinations) = (user.to_string(), destinations.clone());
-        cluster.write(QueueEdu { owner, destinations, edu }).await?;
+        queue(Json::of(&Edu::DeviceListUpdate(update))).await?;
     }
     Ok(())
 }
