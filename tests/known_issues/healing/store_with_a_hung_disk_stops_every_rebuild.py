@@ -1,0 +1,41 @@
+"""A dead store's replicas are rebuilt after `replace_after_s` (cluster.md).
+
+A sixth store's disk hangs as it joins, and another store dies. Within a minute each partition must have three replicas on the four
+that are well. With `--control` the sixth is killed.
+"""
+
+import asyncio
+
+from cases import CONTROL, run
+from crowd import several
+from promises.client import Device, eventually, open_session
+from promises.cluster import running
+from slow_disks import slow_disks
+
+
+async def case() -> str | None:
+    with slow_disks() as slow:
+        async with running(log=1, store=5, sync=1, settings="replace_after_s = 15\n") as cluster, open_session() as session:
+            await several([await Device.register(session, cluster.urls[0], "ann")] * 40, Device.create_room, 4)
+            dead, *well = (it.name for it in cluster.with_role("store"))
+            cluster.add("store-6")
+            cluster.plan()
+            cluster.hand_out("store-6")
+            cluster.start("store-6")
+
+            async def has_joined() -> bool:
+                return any(it["name"] == "store-6" and it["replicas"] for it in (await cluster.status())["nodes"])
+
+            assert await eventually(has_joined, 60, 0.02)
+            slow(cluster.nodes["store-6"], sync_ms=10**7)
+            await asyncio.sleep(5)
+            cluster.kill(dead, *["store-6"] * CONTROL)
+
+            async def is_rebuilt() -> bool:
+                groups = (it["replicas"] for it in (await cluster.status())["groups"] if it["name"] != "log")
+                return all(sum(it.get(name, {}).get("phase") == "ready" for name in well) >= 3 for it in groups)
+
+            return None if await eventually(is_rebuilt, 60, 2) else "partitions still lack their third replica"
+
+
+run(case)
