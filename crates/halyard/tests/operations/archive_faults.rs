@@ -61,7 +61,9 @@ async fn a_damaged_label_claim_and_last_cut_stop_neither_a_restore_nor_the_archi
     for path in [last, site.path("archive/halyard-archive"), site.path("archive/claim")] {
         fs::write(path, "damaged")?;
     }
-    assert!(site.admin(&format!("verify --archive --at {moment}")).await?.contains("halyard.test"));
+    let said =
+        site.admin(&format!("verify --archive --at {moment}")).await.unwrap_err().to_string();
+    assert!(said.contains("halyard.test") && said.contains("is intact, but only"), "{said}");
     assert_refused(
         site.admin("verify --archive").await,
         "is damaged. For the restore point before it",

@@ -32,7 +32,7 @@ async def main() -> list[str]:
             file.write_text(key)
             for turn, moment in enumerate(moments):
                 code, output = await site.admin("verify", "--archive", "--at", moment)
-                if (code == 0) != (CONTROL or turn <= had):
+                if ("is intact" in output) != (CONTROL or turn <= had) or (code == 0) != (CONTROL or had == 2):
                     faults.append(f"file {had} on moment {turn}: {output.strip()}")
 
         file.write_text(re.sub(r"#retired .*\n", "", keys[-1]))

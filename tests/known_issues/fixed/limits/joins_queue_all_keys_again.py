@@ -1,6 +1,7 @@
 """A join queues about as much for other servers as a message could, however many keys its user has, since no quota stops that job.
 
-Eve has 1 MB of keys, and joins another server's room. That server must be told of them in under 100 KB. With `--control` her keys are small.
+Eve has 1 MB of keys, and joins another server's room. That server must be told of them in under 100 KB. With `--control` her keys are
+small.
 """
 
 import json

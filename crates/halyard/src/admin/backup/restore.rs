@@ -134,7 +134,7 @@ impl Source {
                         None => Ok(()),
                     }
                 };
-                later.await.context("that point is intact, but only `restore --exactly` can do without the later ones")?;
+                later.await.with_context(|| format!("{self} is intact, but only `restore --exactly` can do without the later points"))?;
             }
             (Self::Archive(moment), Err(error)) => {
                 let why = secrets::hidden(&error.to_string());
