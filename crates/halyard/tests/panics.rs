@@ -118,10 +118,14 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
             "data": { "url": format!("https://push.test{NOTIFY}") },
         });
         bob.post("/pushers/set", pusher).await?;
-        arm("push");
-        ann.say(&room, "lost").await?;
-        let kept = ann.say(&room, "kept").await?;
-        assert_eq!(pushed.recv().await.context("a push")?["notification"]["event_id"], kept);
+        // Rules that could not be read are read again.
+        arm("push.rules");
+        for work in ["push", "push.body"] {
+            arm(work);
+            ann.say(&room, "lost").await?;
+            let kept = ann.say(&room, "kept").await?;
+            assert_eq!(pushed.recv().await.context("a push")?["notification"]["event_id"], kept);
+        }
         anyhow::Ok(())
     };
     let stories = async {

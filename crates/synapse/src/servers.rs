@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use anyhow::{Context, Result};
-use halyard_model::Json;
+use halyard_model::{Json, object};
 use halyard_protocol::{
     accounts::FollowRoom,
     moving::RoomStep,
@@ -11,7 +11,6 @@ use halyard_protocol::{
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, ServerName};
-use serde_json::json;
 
 use crate::{Pass, database::Parameter, target::unless_refused};
 
@@ -130,8 +129,7 @@ async fn queue_messages(pass: Arc<Pass>, (server,): (OwnedServerName,)) -> Resul
     let sql = "SELECT stream_id, messages_json FROM device_federation_outbox
         WHERE destination = $1 ORDER BY stream_id";
     for (_, content) in pass.database.rows::<(i64, Json)>(sql, &[Parameter::text(&server)]).await? {
-        let edu =
-            Json::of(&json!({ "edu_type": "m.direct_to_device", "content": content.to_raw() }));
+        let edu = object! { "edu_type": "m.direct_to_device", "content": content.to_raw() };
         let queue = QueueEdu { owner: server.to_string(), destinations: vec![server.clone()], edu };
         unless_refused(&pass, format!("a message for {server}"), pass.target.write(queue).await)?;
         pass.report.brought("to-device messages owed to other servers", 1);

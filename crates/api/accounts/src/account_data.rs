@@ -1,6 +1,9 @@
 //! What users keep for themselves: account data, room tags and sync filters.
 
+use std::collections::BTreeMap;
+
 use halyard_answer::{pack_filter, unpack_filter};
+use halyard_budget::{charge, charged, parsed_size, refund};
 use halyard_http::{
     ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Routes, Services, check_choice,
 };
@@ -21,7 +24,7 @@ use ruma::{
     },
     serde::JsonObject,
 };
-use serde_json::{Value, json, value::RawValue};
+use serde_json::value::RawValue;
 
 use crate::check_own;
 
@@ -49,18 +52,30 @@ pub fn routes() -> Routes {
 pub async fn edit(
     services: &Services,
     slot: GetAccountData,
-    rewrite: impl Fn(Option<&Json>) -> Result<Json>,
+    rewrite: impl Fn(Option<&Json>) -> Result<Json> + Sync,
 ) -> Result<()> {
     let mut expected = services.read(slot.clone()).await?;
     for _ in 0..MAX_EDIT_ROUNDS {
         let GetAccountData { user, room, kind } = slot.clone();
-        let data = AccountData { room, kind, content: rewrite(expected.as_ref())? };
+        let before = charged();
+        let content = parsing(expected.as_ref(), &rewrite).await?;
+        refund(charged().saturating_sub(before));
+        let data = AccountData { room, kind, content };
         match services.cluster.write(SwapAccountData { user, data, expected }).await? {
             Ok(()) => return Ok(()),
             Err(current) => expected = current,
         }
     }
     Err(Error::Overloaded { retry_after_ms: 1000 })
+}
+
+/// Runs `parse`, which makes a tree of the content, once the request may take that much memory.
+pub async fn parsing<T>(
+    content: Option<&Json>,
+    parse: impl FnOnce(Option<&Json>) -> Result<T>,
+) -> Result<T> {
+    charge(content.map_or(0, |it| parsed_size(it.as_str().as_bytes()))).await?;
+    parse(content)
 }
 
 async fn get(services: &Services, slot: GetAccountData) -> ApiResult<RawReply> {
@@ -73,7 +88,7 @@ async fn set(services: &Services, user: OwnedUserId, data: AccountData) -> Resul
         let message = format!("{} is set through its own endpoints", data.kind);
         return Err(Error::refused(405, "M_BAD_JSON", message));
     }
-    data.content.parse::<JsonObject>().map_err(Error::bad_json)?;
+    data.content.parse_strictly::<JsonObject>().map_err(Error::bad_json)?;
     services.cluster.write(SetAccountData { user, data }).await
 }
 
@@ -119,18 +134,22 @@ fn tags_slot(user: OwnedUserId, room: OwnedRoomId) -> GetAccountData {
 }
 
 /// A client may have put anything in `m.tag` as plain account data.
-fn tags_in(content: Option<&Json>) -> JsonObject {
-    let content = content.and_then(|content| content.parse::<Value>().ok());
-    content.and_then(|content| content["tags"].as_object().cloned()).unwrap_or_default()
+fn tags_in(content: Option<&Json>) -> BTreeMap<String, Json> {
+    let tags = content.into_iter().flat_map(|content| content.get("tags").fields());
+    tags.map(|(name, tag)| (name.into_owned(), tag.into())).collect()
+}
+
+fn with_tags(tags: BTreeMap<String, Json>) -> Json {
+    Json::object([("tags", Json::object(tags))])
 }
 
 async fn get_tags(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_tags::v3::Request>,
-) -> ApiResult<JsonReply<Value>> {
+) -> ApiResult<RawReply> {
     check_own(&user, &body.user_id)?;
     let content = ctx.read(tags_slot(user, body.room_id)).await?;
-    Ok(JsonReply(json!({ "tags": tags_in(content.as_ref()) })))
+    Ok(JsonReply(parsing(content.as_ref(), |it| Ok(with_tags(tags_in(it)))).await?.to_raw()))
 }
 
 /// With the tag's whole content, of which `ruma` keeps only `order`.
@@ -158,8 +177,8 @@ async fn create_tag(
     }
     let add = |content: Option<&Json>| {
         let mut tags = tags_in(content);
-        tags.insert(body.tag.clone(), json!(tag));
-        Ok(Json::of(&json!({ "tags": tags })))
+        tags.insert(body.tag.clone(), Json::of(&tag));
+        Ok(with_tags(tags))
     };
     edit(&ctx, tags_slot(user, body.room_id), add).await?;
     Ok(create_tag::v3::Response::new())
@@ -173,7 +192,7 @@ async fn delete_tag(
     let remove = |content: Option<&Json>| {
         let mut tags = tags_in(content);
         tags.remove(&body.tag);
-        Ok(Json::of(&json!({ "tags": tags })))
+        Ok(with_tags(tags))
     };
     edit(&ctx, tags_slot(user, body.room_id), remove).await?;
     Ok(delete_tag::v3::Response::new())

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use futures::{Stream, stream::try_unfold};
 use halyard_http::{ApiError, ApiResult, Client, Ctx, JsonReply, JsonStream, Routes};
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, Json, Result, object};
 use halyard_protocol::accounts::{
     AddBackupKeys, Backup, BackupKey, BackupScope, CreateBackup, DeleteBackup, DeleteBackupKeys,
     ReadBackup, ReadBackupKeys, UpdateBackup,
@@ -23,9 +23,9 @@ use ruma::{
     serde::{JsonObject, Raw},
 };
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::json;
 
-type Reply = ApiResult<JsonReply<Value>>;
+type Reply = ApiResult<JsonReply<Raw<()>>>;
 type Sessions = BTreeMap<String, Raw<KeyBackupData>>;
 
 pub fn routes() -> Routes {
@@ -55,7 +55,7 @@ struct Description {
 
 impl Description {
     fn of(body: &Raw<BackupAlgorithm>) -> Result<Self> {
-        Json::from(body).parse().map_err(Error::bad_json)
+        Json::from(body).parse_strictly().map_err(Error::bad_json)
     }
 }
 
@@ -63,17 +63,20 @@ fn number(version: &str) -> Result<u64> {
     version.parse().map_err(|_| Error::not_found("There is no such backup"))
 }
 
-fn totals(backup: &Backup) -> JsonReply<Value> {
-    JsonReply(json!({ "count": backup.count, "etag": backup.etag.to_string() }))
+fn totals(backup: &Backup) -> JsonReply<Raw<()>> {
+    object! { "count": backup.count, "etag": backup.etag.to_string() }.into()
 }
 
 async fn describe(ctx: Ctx, user: OwnedUserId, version: Option<u64>) -> Reply {
     let backup = ctx.read(ReadBackup { user, version }).await?;
-    let JsonReply(mut reply) = totals(&backup);
-    reply["version"] = backup.version.to_string().into();
-    reply["algorithm"] = backup.algorithm.into();
-    reply["auth_data"] = json!(backup.auth_data.to_raw());
-    Ok(JsonReply(reply))
+    Ok(object! {
+        "count": backup.count,
+        "etag": backup.etag.to_string(),
+        "version": backup.version.to_string(),
+        "algorithm": backup.algorithm,
+        "auth_data": backup.auth_data.to_raw(),
+    }
+    .into())
 }
 
 async fn create_version(ctx: Ctx, request: Client<create_backup_version::v3::Request>) -> Reply {
@@ -82,7 +85,7 @@ async fn create_version(ctx: Ctx, request: Client<create_backup_version::v3::Req
     let step = rand::random();
     let create =
         CreateBackup { user: request.user, algorithm, auth_data: Json::of(&auth_data), step };
-    Ok(JsonReply(json!({ "version": ctx.cluster.write(create).await?.to_string() })))
+    Ok(object! { "version": ctx.cluster.write(create).await?.to_string() }.into())
 }
 
 async fn get_latest_version(
@@ -106,7 +109,7 @@ async fn update_version(
     }
     let (version, auth_data) = (number(&body.version)?, Json::of(&auth_data));
     ctx.cluster.write(UpdateBackup { user, version, algorithm, auth_data }).await?;
-    Ok(JsonReply(json!({})))
+    Ok(Json::empty_object().into())
 }
 
 async fn delete_version(
@@ -114,7 +117,7 @@ async fn delete_version(
     Client { user, body, .. }: Client<delete_backup_version::v3::Request>,
 ) -> Reply {
     ctx.cluster.write(DeleteBackup { user, version: number(&body.version)? }).await?;
-    Ok(JsonReply(json!({})))
+    Ok(Json::empty_object().into())
 }
 
 async fn add(
@@ -187,7 +190,7 @@ async fn read(
             return Ok(Some((text.into(), None)));
         }
         for BackupKey { room, session, data } in page {
-            let opening = || format!(r#"{}:{{"sessions":{{"#, json!(room));
+            let opening = || format!(r#"{}:{{"sessions":{{"#, Json::of(&room).as_str());
             match &query.after {
                 Some((last, _)) if *last == room => text += ",",
                 Some(_) => text.extend(["}},", &opening()]),

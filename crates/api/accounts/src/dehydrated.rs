@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, endpoint, parameters};
-use halyard_model::{Error, Holder, Json, Life, Result, Session};
+use halyard_model::{Error, Holder, Json, Life, Result, Session, object};
 use halyard_protocol::accounts::{
     DEHYDRATION_SINCE, Dehydrate, DeleteDehydrated, ReadDehydrated, ReadToDevice, UploadKeys,
 };
@@ -14,11 +14,13 @@ use ruma::{
     serde::{JsonObject, Raw},
 };
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::{key_claims::pre_keys, sessions::new_login};
 
 const EVENTS_A_PAGE: u32 = 100;
+
+type Reply = ApiResult<JsonReply<Raw<()>>>;
 
 endpoint!(Put: PUT "/_matrix/client/unstable/org.matrix.msc3814.v1/dehydrated_device");
 endpoint!(Get: GET "/_matrix/client/unstable/org.matrix.msc3814.v1/dehydrated_device");
@@ -39,7 +41,7 @@ fn none_stored() -> Error {
     Error::not_found("You have no dehydrated device")
 }
 
-async fn put(ctx: Ctx, Client { user, body, .. }: Client<Put>) -> ApiResult<JsonReply<Value>> {
+async fn put(ctx: Ctx, Client { user, body, .. }: Client<Put>) -> Reply {
     #[derive(Deserialize)]
     struct Body {
         device_id: OwnedDeviceId,
@@ -69,34 +71,34 @@ async fn put(ctx: Ctx, Client { user, body, .. }: Client<Put>) -> ApiResult<Json
         fallback: pre_keys(body.fallback_keys),
     };
     ctx.cluster.write(Dehydrate { login, data: Json::of(&body.device_data), keys }).await?;
-    Ok(JsonReply(json!({ "device_id": device })))
+    Ok(object! { "device_id": device }.into())
 }
 
-async fn get(ctx: Ctx, Client { user, .. }: Client<Get>) -> ApiResult<JsonReply<Value>> {
+async fn get(ctx: Ctx, Client { user, .. }: Client<Get>) -> Reply {
     require_format(&ctx)?;
     let (device, data) = ctx.read(ReadDehydrated { user }).await?.ok_or_else(none_stored)?;
-    Ok(JsonReply(json!({ "device_id": device, "device_data": data.to_raw() })))
+    Ok(object! { "device_id": device, "device_data": data.to_raw() }.into())
 }
 
-async fn delete(ctx: Ctx, Client { user, .. }: Client<Delete>) -> ApiResult<JsonReply<Value>> {
+async fn delete(ctx: Ctx, Client { user, .. }: Client<Delete>) -> Reply {
     require_format(&ctx)?;
     let device = ctx.cluster.write(DeleteDehydrated { user }).await?.ok_or_else(none_stored)?;
-    Ok(JsonReply(json!({ "device_id": device })))
+    Ok(object! { "device_id": device }.into())
 }
 
 /// The client goes on while there is a `next_batch`.
-async fn get_events(ctx: Ctx, request: Client<GetEvents>) -> ApiResult<JsonReply<Value>> {
+async fn get_events(ctx: Ctx, request: Client<GetEvents>) -> Reply {
     let Client { user, body: GetEvents(request), .. } = request;
     let from = parameters(&request.uri, "from").next();
     let (events, last) = page(&ctx, user, &request.path_args, from).await?;
-    Ok(JsonReply(match events.is_empty() {
-        true => json!({ "events": [] }),
-        false => json!({ "events": events, "next_batch": last.to_string() }),
-    }))
+    Ok(match events.is_empty() {
+        true => object! { "events": events }.into(),
+        false => object! { "events": events, "next_batch": last.to_string() }.into(),
+    })
 }
 
 /// The client goes on until a page is empty.
-async fn post_events(ctx: Ctx, request: Client<PostEvents>) -> ApiResult<JsonReply<Value>> {
+async fn post_events(ctx: Ctx, request: Client<PostEvents>) -> Reply {
     #[derive(Deserialize)]
     struct Body {
         next_batch: Option<String>,
@@ -105,7 +107,7 @@ async fn post_events(ctx: Ctx, request: Client<PostEvents>) -> ApiResult<JsonRep
     let Client { user, body: PostEvents(request), .. } = request;
     let Body { next_batch } = request.json()?;
     let (events, last) = page(&ctx, user, &request.path_args, next_batch).await?;
-    Ok(JsonReply(json!({ "events": events, "next_batch": last.to_string() })))
+    Ok(object! { "events": events, "next_batch": last.to_string() }.into())
 }
 
 /// With the number of the last. Reading deletes none, so a client that fails halfway can begin again.

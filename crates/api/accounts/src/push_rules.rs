@@ -4,6 +4,7 @@
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::GetAccountData;
+use halyard_rules::MOST_ACTIONS_BYTES;
 use ruma::{
     OwnedUserId, UserId,
     api::client::push::{
@@ -12,7 +13,7 @@ use ruma::{
         set_pushrule_enabled,
     },
     events::push_rules::PushRulesEventContent,
-    push::{InsertPushRuleError, RemovePushRuleError, RuleKind, Ruleset},
+    push::{Action, InsertPushRuleError, RemovePushRuleError, RuleKind, Ruleset},
 };
 
 use crate::account_data;
@@ -40,7 +41,8 @@ fn rules_in(user: &UserId, content: Option<&Json>) -> Result<Ruleset> {
 }
 
 async fn read(services: &Services, user: &UserId) -> Result<Ruleset> {
-    rules_in(user, services.read(slot(user)).await?.as_ref())
+    let content = services.read(slot(user)).await?;
+    account_data::parsing(content.as_ref(), |content| rules_in(user, content)).await
 }
 
 async fn find(services: &Services, user: &UserId, kind: RuleKind, id: &str) -> Result<PushRule> {
@@ -51,7 +53,7 @@ async fn find(services: &Services, user: &UserId, kind: RuleKind, id: &str) -> R
 async fn edit(
     services: &Services,
     user: OwnedUserId,
-    change: impl Fn(&mut Ruleset) -> Result<()>,
+    change: impl Fn(&mut Ruleset) -> Result<()> + Sync,
 ) -> Result<()> {
     let rewrite = |content: Option<&Json>| {
         let mut rules = rules_in(&user, content)?;
@@ -59,6 +61,14 @@ async fn edit(
         Ok(Json::of(&PushRulesEventContent::new(rules)))
     };
     account_data::edit(services, slot(&user), rewrite).await
+}
+
+fn check_actions(actions: &[Action]) -> Result<()> {
+    if Json::of(actions).as_str().len() > MOST_ACTIONS_BYTES {
+        let message = format!("A push rule's actions have at most {MOST_ACTIONS_BYTES} bytes");
+        return Err(Error::too_large(message));
+    }
+    Ok(())
 }
 
 async fn get_all(
@@ -119,6 +129,7 @@ async fn set_rule(
             InsertPushRuleError::UnknownRuleId => Error::not_found(error),
             _ => Error::invalid_param(error),
         })?;
+        check_actions(rules.get(kind.clone(), id).map_or(&[], |rule| rule.actions()))?;
         rules.set_enabled(kind, id, enabled).map_err(Error::not_found)
     };
     edit(&ctx, user, insert).await?;
@@ -154,6 +165,7 @@ async fn set_actions(
     ctx: Ctx,
     Client { user, body, .. }: Client<set_pushrule_actions::v3::Request>,
 ) -> ApiResult<set_pushrule_actions::v3::Response> {
+    check_actions(&body.actions)?;
     let replace = |rules: &mut Ruleset| {
         let actions = body.actions.clone();
         rules.set_actions(body.kind.clone(), &body.rule_id, actions).map_err(Error::not_found)

@@ -5,7 +5,7 @@
 use futures::future::try_join_all;
 use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
 use halyard_identity::rules_of;
-use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
+use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent, object};
 use halyard_protocol::{
     errands::ReadOmitted,
     rooms::{Draft, PrepareEvent, ReadAllowedRooms, Walk},
@@ -20,7 +20,7 @@ use ruma::{
     },
 };
 use serde::Deserialize;
-use serde_json::{json, value::RawValue};
+use serde_json::value::RawValue;
 
 use crate::{
     erased_users::hide_erased,
@@ -79,7 +79,7 @@ impl<'a> Handshake<'a> {
             sender: user.into(),
             kind: MEMBER.into(),
             state_key: Some(user.to_string()),
-            content: Json::of(&json!({ "membership": self.membership })),
+            content: object! { "membership": self.membership },
         };
         let prepare = PrepareEvent { room: self.room.into(), draft, member_of };
         match self.services.cluster.write(prepare).await {

@@ -98,7 +98,8 @@ async fn attest(
     };
     let held = ctx.peers.key_documents(&server, suffice).await?;
     let countersigned = held.iter().map(|document| {
-        let mut document: CanonicalJsonObject = document.signed.parse().map_err(Error::bad_json)?;
+        let mut document: CanonicalJsonObject =
+            document.signed.parse_strictly().map_err(Error::bad_json)?;
         // No signature covers these two, so they may hold anything.
         document.remove("unsigned");
         if let Some(CanonicalJsonValue::Object(signatures)) = document.get_mut("signatures") {

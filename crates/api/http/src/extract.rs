@@ -29,10 +29,7 @@ use ruma::{
     serde::JsonObject,
 };
 use serde::de::DeserializeOwned;
-use serde_json::{
-    json,
-    value::{RawValue, to_raw_value},
-};
+use serde_json::value::{RawValue, to_raw_value};
 
 use crate::{
     ApiResult, Connection, Limiter, OwnSession, PeerAddress, Services, Settings, batches::Batch,
@@ -159,7 +156,8 @@ fn with_current_auth(body: &[u8]) -> Option<Vec<u8>> {
     let mut auth: JsonObject = serde_json::from_str(fields.remove("auth")?.get()).ok()?;
     if !auth.is_empty() {
         let user = auth.remove("user")?;
-        auth.entry("identifier").or_insert(json!({ "type": "m.id.user", "user": user }));
+        let identifier = [("type".into(), "m.id.user".into()), ("user".into(), user)];
+        auth.entry("identifier").or_insert(JsonObject::from_iter(identifier).into());
         fields.insert("auth".into(), to_raw_value(&auth).ok()?);
     }
     serde_json::to_vec(&fields).ok()

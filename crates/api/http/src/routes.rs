@@ -91,6 +91,12 @@ impl<T: Serialize + Send> Reply for JsonReply<T> {
     }
 }
 
+impl From<halyard_model::Json> for JsonReply<ruma::serde::Raw<()>> {
+    fn from(json: halyard_model::Json) -> Self {
+        Self((&json).into())
+    }
+}
+
 type Respond = Arc<dyn Fn(Ctx, Incoming) -> BoxFuture<'static, ApiResult<Response>> + Send + Sync>;
 
 #[derive(Default)]

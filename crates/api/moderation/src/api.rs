@@ -172,6 +172,8 @@ struct Call {
 }
 
 type Answer = Result<JsonReply<Value>>;
+/// For one that has events, which stay text.
+type RawAnswer = Result<JsonReply<ruma::serde::Raw<()>>>;
 
 fn answer(body: Value) -> Answer {
     Ok(JsonReply(body))
@@ -263,11 +265,8 @@ fn with(mut object: Value, name: &str, value: Option<impl serde::Serialize>) -> 
     object
 }
 
-/// Another server's event may be more than a parser takes.
-fn event_json(event: &halyard_model::Event, room: &ruma::RoomId) -> Value {
-    let rendered = halyard_answer::render_event(event, Some(room), None);
-    serde_json::from_str(rendered.get())
-        .unwrap_or_else(|_| json!({"event_id": event.id, "type": event.kind, "content": {}}))
+fn event_json(event: &halyard_model::Event, room: &ruma::RoomId) -> halyard_model::Json {
+    (&*halyard_answer::render_event(event, Some(room), None)).into()
 }
 
 async fn version(_: Call) -> Answer {

@@ -12,7 +12,7 @@ use futures::TryStreamExt;
 use halyard_answer::render_event;
 use halyard_cluster::Cluster;
 use halyard_media::Media;
-use halyard_model::{Error, Position};
+use halyard_model::{Error, Json, Position, object};
 use halyard_protocol::{
     accounts::{
         BackupScope, ListDevices, PROFILE_FIELDS_SINCE, ReadAccountData, ReadBackup,
@@ -25,7 +25,6 @@ use halyard_protocol::{
 };
 use ruma::UserId;
 use serde::Serialize;
-use serde_json::json;
 
 use crate::{account, files, read, rooms_of};
 
@@ -51,11 +50,15 @@ pub async fn write(cluster: &Cluster, media: &Media, user: &UserId, folder: &Pat
 
 impl Export<'_> {
     fn add(&self, name: &str, lines: impl IntoIterator<Item = impl Serialize>) -> Result<()> {
+        self.add_json(name, lines.into_iter().map(|line| Json::of(&line)))
+    }
+
+    fn add_json(&self, name: &str, lines: impl IntoIterator<Item = Json>) -> Result<()> {
         let path = self.folder.join(name).with_extension("jsonl");
         let mut file = BufWriter::new(File::options().create(true).append(true).open(path)?);
         for line in lines {
             // Stored JSON is as its client wrote it, and can break a line only between tokens.
-            writeln!(file, "{}", serde_json::to_string(&line)?.replace(['\n', '\r'], " "))?;
+            writeln!(file, "{}", line.as_str().replace(['\n', '\r'], " "))?;
         }
         Ok(file.flush()?)
     }
@@ -65,19 +68,21 @@ impl Export<'_> {
         self.add("devices", read(cluster, ListDevices { user: user() }).await?)?;
         if cluster.format() >= PROFILE_FIELDS_SINCE {
             let fields = read(cluster, ReadProfileFields { user: user() }).await?.into_iter();
-            let fields = fields.map(|(name, value)| json!({"name": name, "value": value.to_raw()}));
-            self.add("profile_fields", fields)?;
+            let fields =
+                fields.map(|(name, value)| object! { "name": name, "value": value.to_raw() });
+            self.add_json("profile_fields", fields)?;
         }
         let addresses = halyard_account_api::addresses::of(cluster, self.user).await?;
         self.add("email_addresses", addresses.iter().map(|it| &it.address))?;
         let pushers = read(cluster, ListPushers { user: user() }).await?;
-        self.add("pushers", pushers.iter().map(|it| it.settings.to_raw()))?;
+        self.add_json("pushers", pushers.into_iter().map(|it| it.settings))?;
 
         let all = ReadAccountData { user: user(), after: Position(0), room: None };
         let data = read(cluster, all).await?.into_iter().map(|it| it.value);
-        let data = data
-            .map(|it| json!({"room_id": it.room, "type": it.kind, "content": it.content.to_raw()}));
-        self.add("account_data", data)?;
+        let data = data.map(
+            |it| object! { "room_id": it.room, "type": it.kind, "content": it.content.to_raw() },
+        );
+        self.add_json("account_data", data)?;
 
         let filter = Filter { reporter: user().into(), ..Filter::default() };
         let all = Window { from: 0, limit: usize::MAX, backwards: false };
@@ -91,8 +96,9 @@ impl Export<'_> {
             Err(Error::Refused { status: 404, .. }) => return Ok(()),
             backup => backup?,
         };
-        let head = json!({"algorithm": backup.algorithm, "auth_data": backup.auth_data.to_raw()});
-        self.add("key_backup", [head])?;
+        let head =
+            object! { "algorithm": backup.algorithm, "auth_data": backup.auth_data.to_raw() };
+        self.add_json("key_backup", [head])?;
         let (version, mut after) = (backup.version, None);
         loop {
             let next = ReadBackupKeys { user: user(), version, scope: BackupScope::All, after };
@@ -100,15 +106,16 @@ impl Export<'_> {
             let Some(last) = keys.last() else { return Ok(()) };
             after = Some((last.room.clone(), last.session.clone()));
             let keys = keys.iter().map(
-                |it| json!({"room_id": it.room, "session_id": it.session, "key": it.data.to_raw()}),
+                |it| object! { "room_id": it.room, "session_id": it.session, "key": it.data.to_raw() },
             );
-            self.add("key_backup", keys)?;
+            self.add_json("key_backup", keys)?;
         }
     }
 
     async fn rooms(&self) -> Result<()> {
         for own in rooms_of(self.cluster, self.user).await? {
-            self.add("rooms", [json!({"room_id": own.room, "membership": own.membership()})])?;
+            let room = object! { "room_id": own.room, "membership": own.membership() };
+            self.add_json("rooms", [room])?;
             let mut next = Some(None);
             while let Some(before) = next {
                 let find = FindEventsOf { room: own.room.clone(), user: self.user.into(), before };

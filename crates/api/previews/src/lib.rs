@@ -126,8 +126,9 @@ impl Previews {
         let mut preview = Map::new();
         let picture = match self.fetcher.get(url).await? {
             Fetched::Page { url, content_type, start } => {
-                let described = spawn_blocking(move || page::describe(&content_type, &start)).await;
-                let mut fields = described.map_err(Error::unavailable)?;
+                let describe = move || page::describe(&content_type, &start);
+                let described = spawn_blocking(|| halyard_budget::contain("page", describe)).await;
+                let mut fields = described.map_err(Error::unavailable)??;
                 let picture = fields.remove("og:image").and_then(|it| url.join(&it).ok());
                 preview.extend(fields.into_iter().map(|(name, text)| (name.into(), text.into())));
                 self.fetch_picture(picture).await

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use encoding_rs::{Encoding, UTF_8};
-use html5gum::{DefaultEmitter, StartTag, Token, Tokenizer};
+use html5gum::{DefaultEmitter, Emitter, ForwardingEmitter, StartTag, Token, Tokenizer};
 
 /// A page names its encoding within so many bytes.
 const HEAD_BYTES: usize = 1024;
@@ -39,13 +39,30 @@ fn encoding_in(text: &str) -> Option<&'static Encoding> {
     Encoding::for_label(label.split(['"', '\'', ' ', ';', '>', '/']).next()?.as_bytes())
 }
 
-/// The first of each tag that [`FIELDS`] names.
-fn tags_in(page: &str) -> BTreeMap<&'static str, String> {
+/// Keeps no parse errors. A run of text may have one for each byte, and all would be held until it ends.
+struct Uncritical(DefaultEmitter);
+
+impl ForwardingEmitter for Uncritical {
+    type Token = Token;
+
+    fn inner(&mut self) -> &mut impl Emitter<Token = Token> {
+        &mut self.0
+    }
+
+    fn emit_error(&mut self, _: html5gum::Error) {}
+}
+
+fn tokens(page: &str) -> impl Iterator<Item = Token> {
     let mut emitter = DefaultEmitter::default();
     // Otherwise what scripts and titles hold would be read as tags.
     emitter.naively_switch_states(true);
+    Tokenizer::new_with_emitter(page, Uncritical(emitter)).flatten()
+}
+
+/// The first of each tag that [`FIELDS`] names.
+fn tags_in(page: &str) -> BTreeMap<&'static str, String> {
     let (mut tags, mut is_in_title) = (BTreeMap::new(), false);
-    for Ok(token) in Tokenizer::new_with_emitter(page, emitter) {
+    for token in tokens(page) {
         let found = match &token {
             Token::Error(_) => continue,
             Token::StartTag(tag) if **tag.name == *b"meta" => meta(tag),
@@ -104,6 +121,13 @@ mod tests {
         assert_eq!(title("text/html", b"<meta charset='Shift_JIS'><title>\x93\xfa").unwrap(), "日");
         assert_eq!(title("text/html", "<meta charset=utf-16><title>日".as_bytes()).unwrap(), "日");
         assert_eq!(title("text/html; charset=none", b"<title>a\xff").unwrap(), "a\u{fffd}");
+    }
+
+    #[test]
+    fn a_run_of_faulty_bytes_is_one_token() {
+        for faulty in ["\0", "\u{1}", "&#0;"] {
+            assert_eq!(tokens(&faulty.repeat(1000)).count(), 1, "{faulty:?}");
+        }
     }
 
     #[test]

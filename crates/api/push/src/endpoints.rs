@@ -14,8 +14,8 @@ use ruma::{
         get_pushers::v3 as get,
         set_pusher::v3::{self as set, PusherAction},
     },
+    serde::Raw,
 };
-use serde_json::{Value, json};
 
 const LONGEST_APP_ID: usize = 64;
 const LONGEST_KEY: usize = 512;
@@ -25,10 +25,9 @@ pub fn routes() -> Routes {
     Routes::new().ruma(list).ruma(set)
 }
 
-async fn list(ctx: Ctx, request: Client<get::Request>) -> ApiResult<JsonReply<Value>> {
+async fn list(ctx: Ctx, request: Client<get::Request>) -> ApiResult<JsonReply<Raw<()>>> {
     let pushers = ctx.read(ListPushers { user: request.user }).await?;
-    let pushers: Vec<_> = pushers.iter().map(|pusher| pusher.settings.to_raw()).collect();
-    Ok(JsonReply(json!({ "pushers": pushers })))
+    Ok(Json::object([("pushers", Json::array(pushers.into_iter().map(|it| it.settings)))]).into())
 }
 
 async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response> {

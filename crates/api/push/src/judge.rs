@@ -1,20 +1,30 @@
 //! Puts events to a user's push rules, and words the notifications. No IO happens here.
 
-use std::{cell::Cell, sync::Arc};
+use std::{borrow::Cow, cell::Cell, sync::Arc};
 
 use halyard_answer::Settings;
 use halyard_budget::contain;
-use halyard_model::{AccountData, Event, Json, MEMBER, Membership, Position};
+use halyard_model::{AccountData, Event, Json, MEMBER, Membership, Part, Position, Urgency};
 use halyard_protocol::push::{Badge, StoredPusher, Surroundings};
-use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
-use ruma::{OwnedRoomId, OwnedUserId, UserId, push::Action};
-use serde_json::{Map, Value, json};
+use halyard_rules::{Actions, Effort, PUSH_RULES, PushRules, Subject, display_name};
+use ruma::{OwnedRoomId, OwnedUserId, UserId};
 
 /// One for each scene, or `None` if that takes more than `effort`.
 pub fn verdicts(scenes: &[Scene], effort: &Effort) -> Option<Vec<Verdict>> {
-    let judge = |scene: &Scene| contain("push", || scene.judge(effort)).unwrap_or(Verdict::Silent);
+    let judge = |scene: &Scene| {
+        contain("push", || scene.judge(effort)).unwrap_or_else(|_| {
+            set_aside(&scene.user, Some(scene));
+            Verdict::Silent
+        })
+    };
     let verdicts = scenes.iter().map(judge).collect();
     (!effort.has_run_out()).then_some(verdicts)
+}
+
+/// For a push whose making met a panic.
+pub fn set_aside(user: &UserId, about: Option<&Scene>) {
+    let (room, event) = about.map(|it| (it.room.as_str(), it.sight.event.id.as_str())).unzip();
+    tracing::error!(%user, room, event, "a push met a fault, and is not sent");
 }
 
 pub enum Verdict {
@@ -27,7 +37,7 @@ pub enum Verdict {
 #[derive(Clone, Default)]
 pub struct Manner {
     is_urgent: bool,
-    tweaks: Map<String, Value>,
+    actions: Option<Actions>,
 }
 
 pub struct Rules {
@@ -39,8 +49,13 @@ pub struct Rules {
 impl Rules {
     /// `settings` are made from `written`.
     pub fn new(user: &UserId, written: &[AccountData], settings: Arc<Settings>) -> Self {
-        let rules = written.iter().find(|data| data.kind == PUSH_RULES).map(|data| &data.content);
+        let rules = rules_among(written);
         Self { push_rules: PushRules::parse(user, rules), as_written: rules.cloned(), settings }
+    }
+
+    /// Whether [`Self::new`] would make the same.
+    pub fn are(&self, written: &[AccountData], settings: &Arc<Settings>) -> bool {
+        self.as_written.as_ref() == rules_among(written) && self.settings == *settings
     }
 
     pub fn judge_as(&self, other: &Self) -> bool {
@@ -52,6 +67,10 @@ impl Rules {
     pub fn has_name(&self) -> bool {
         self.push_rules.has_name()
     }
+}
+
+fn rules_among(written: &[AccountData]) -> Option<&Json> {
+    written.iter().find(|data| data.kind == PUSH_RULES).map(|data| &data.content)
 }
 
 /// How much of a room's state comes with an event. Most pushes need none.
@@ -108,25 +127,29 @@ pub struct Notification {
 pub struct Target {
     pub stored: StoredPusher,
     pub url: String,
-    /// Its entry in `devices`, without the tweaks.
-    device: Value,
     /// Not with the format `event_id_only`.
     pub needs: Known,
 }
 
 impl Target {
     pub fn new(stored: StoredPusher) -> Self {
-        let mut settings: Value = stored.pusher.settings.parse().unwrap_or_default();
-        let mut data = fields(settings["data"].take());
-        let url = data.remove("url").as_ref().and_then(Value::as_str).unwrap_or_default().into();
-        let is_brief = data.get("format").is_some_and(|it| it == "event_id_only");
-        let device = json!({
-            "app_id": settings["app_id"],
-            "pushkey": settings["pushkey"],
-            "pushkey_ts": stored.pusher.set_ts / 1000,
-            "data": data,
-        });
-        Self { stored, url, device, needs: if is_brief { Known::Nothing } else { Known::Names } }
+        let data = stored.pusher.settings.get("data");
+        let url = data.get("url").text().unwrap_or_default().into_owned();
+        let is_brief = data.get("format").is_text("event_id_only");
+        Self { stored, url, needs: if is_brief { Known::Nothing } else { Known::Names } }
+    }
+
+    /// Its entry in `devices`.
+    fn device(&self, manner: &Manner) -> Json {
+        let pusher = &self.stored.pusher;
+        let data = pusher.settings.get("data").fields().filter(|(name, _)| name != "url");
+        Json::object([
+            ("app_id", pusher.settings.get("app_id").into()),
+            ("pushkey", pusher.settings.get("pushkey").into()),
+            ("pushkey_ts", Json::of(&(pusher.set_ts / 1000))),
+            ("data", without_nulls(data.map(|(name, value)| (name, value.into())))),
+            ("tweaks", manner.actions.as_ref().map_or_else(Json::empty_object, Actions::tweaks)),
+        ])
     }
 }
 
@@ -145,41 +168,41 @@ impl Scene {
             is_state_asked.set(true);
             self.find(kind, "").cloned()
         };
+        // The event is parsed whole.
+        if !effort.spend(event.content.as_str().len()) {
+            return Verdict::Silent;
+        }
         let mut subject = Subject::new(event, &self.room, self.sight.joined, &state, effort);
         let actions = push_rules.actions(&mut subject, &name);
         if is_state_asked.get() && self.sight.known < Known::All {
             return Verdict::NeedsPowers;
         }
-        if !actions.iter().any(Action::should_notify) {
+        let Some(actions) = actions.filter(|it| it.urgency != Urgency::Silent) else {
             return Verdict::Silent;
-        }
-        let tweaks = actions.iter().filter_map(|action| {
-            let action = json!(action);
-            let value = action.get("value").cloned().unwrap_or(true.into());
-            Some((action["set_tweak"].as_str()?.to_owned(), value))
-        });
+        };
         let is_urgent = event.kind == "m.room.encrypted"
-            || actions.iter().any(|action| action.is_highlight() || action.sound().is_some());
-        Verdict::Notifies(Manner { is_urgent, tweaks: tweaks.collect() })
+            || actions.urgency == Urgency::Highlight
+            || actions.has_sound;
+        Verdict::Notifies(Manner { is_urgent, actions: Some(actions.clone()) })
     }
 
     /// What a pusher with the format `event_id_only` is not told.
-    fn details(&self) -> Map<String, Value> {
+    fn details(&self) -> Vec<(&'static str, Json)> {
         let event = &self.sight.event;
         let is_target =
             (event.kind == MEMBER).then(|| event.state_key.as_deref() == Some(self.user.as_str()));
-        let mut details = json!({
-            "type": event.kind,
-            "sender": event.sender,
-            "content": event.content.to_raw(),
-            "user_is_target": is_target,
+        let sender = event.sender.as_str();
+        vec![
+            ("type", Json::of(&event.kind)),
+            ("sender", Json::of(sender)),
+            ("content", event.content.clone()),
+            ("user_is_target", Json::of(&is_target)),
             // Not in the spec, but Sygnal words no invite for iOS without it.
-            "membership": event.membership.filter(|_| event.kind == MEMBER),
-            "sender_display_name": self.content(MEMBER, event.sender.as_str())["displayname"].as_str(),
-            "room_name": self.content("m.room.name", "")["name"].as_str(),
-        });
-        details["room_alias"] = self.content("m.room.canonical_alias", "")["alias"].as_str().into();
-        fields(details)
+            ("membership", Json::of(&event.membership.filter(|_| event.kind == MEMBER))),
+            ("sender_display_name", Json::of(&self.text(MEMBER, sender, "displayname"))),
+            ("room_name", Json::of(&self.text("m.room.name", "", "name"))),
+            ("room_alias", Json::of(&self.text("m.room.canonical_alias", "", "alias"))),
+        ]
     }
 
     fn find(&self, kind: &str, key: &str) -> Option<&Arc<Event>> {
@@ -188,15 +211,14 @@ impl Scene {
     }
 
     /// Of a room that we are not in, only the invite tells, and any state that we hold is old.
-    fn content(&self, kind: &str, key: &str) -> Value {
+    fn text(&self, kind: &str, key: &str, field: &str) -> Option<Cow<'_, str>> {
         let stripped = self.sight.event.unsigned.stripped_state();
-        let mut stripped =
-            stripped.and_then(|it| it.parse::<Vec<Value>>().ok()).into_iter().flatten();
-        let content = match stripped.find(|it| it["type"] == kind && it["state_key"] == key) {
-            Some(mut event) => Some(event["content"].take()),
-            None => self.find(kind, key).and_then(|event| event.content.parse().ok()),
+        let is_it = |it: &Part| it.get("type").is_text(kind) && it.get("state_key").is_text(key);
+        let content = match stripped.and_then(|it| it.part().items().find(is_it)) {
+            Some(event) => event.get("content"),
+            None => self.find(kind, key)?.content.part(),
         };
-        content.filter(Value::is_object).unwrap_or(json!({}))
+        content.get(field).text()
     }
 }
 
@@ -210,27 +232,25 @@ impl Notification {
     pub fn body(&self, target: &Target, badge: Option<Badge>) -> Json {
         let detailed = self.about.as_ref().filter(|_| target.needs > Known::Nothing);
         let mut notification = detailed.map(Scene::details).unwrap_or_default();
-        let mut put = |name: &str, value: Value| notification.insert(name.into(), value);
+        let mut put = |name, value| notification.push((name, value));
         if let Some(Scene { sight, room, .. }) = &self.about {
-            put("event_id", sight.event.id.as_str().into());
-            put("room_id", room.as_str().into());
+            put("event_id", Json::of(&sight.event.id));
+            put("room_id", Json::of(room));
         }
-        put("prio", if self.manner.is_urgent { "high" } else { "low" }.into());
+        put("prio", Json::of(if self.manner.is_urgent { "high" } else { "low" }));
         if let Some(Badge { unread, missed_calls }) = badge {
             // The spec would omit any zero, but gateways clear a badge only for one that they are told.
-            let missed_calls = (missed_calls > 0).then_some(missed_calls);
-            put("counts", fields(json!({ "unread": unread, "missed_calls": missed_calls })).into());
+            let missed_calls = Json::of(&(missed_calls > 0).then_some(missed_calls));
+            put(
+                "counts",
+                without_nulls([("unread", Json::of(&unread)), ("missed_calls", missed_calls)]),
+            );
         }
-        let mut device = target.device.clone();
-        device["tweaks"] = self.manner.tweaks.clone().into();
-        put("devices", vec![device].into());
-        Json::of(&Map::from_iter([("notification".into(), notification.into())]))
+        put("devices", Json::array([target.device(&self.manner)]));
+        Json::object([("notification", without_nulls(notification))])
     }
 }
 
-/// An object's fields that are not null.
-fn fields(object: Value) -> Map<String, Value> {
-    let Value::Object(mut fields) = object else { return Map::new() };
-    fields.retain(|_, value| !value.is_null());
-    fields
+fn without_nulls(fields: impl IntoIterator<Item = (impl AsRef<str>, Json)>) -> Json {
+    Json::object(fields.into_iter().filter(|(_, value)| !value.part().is_null()))
 }

@@ -195,7 +195,7 @@ impl<'a> Reader<'a> {
         if let Some(recipient) = self.recipient()
             && let Some((account, written)) = recipient.account_with_data(log).await
         {
-            let value = Arc::new(Rules::new(user, &written, account.settings));
+            let value = self.shared.rules(user, &written, account.settings)?;
             return Ok(At { position: log.position.max(account.settings_changed), value });
         }
         let _place = self.shared.place_to_read(user.as_str()).await;
@@ -205,7 +205,7 @@ impl<'a> Reader<'a> {
         let written = Vec::from_iter(found.await?.into_iter().flatten().flat_map(|it| it.settings));
         let mut settings = Settings::default();
         written.iter().for_each(|data| settings.take_in(user, data));
-        let value = Arc::new(Rules::new(user, &written, Arc::new(settings)));
+        let value = self.shared.rules(user, &written, Arc::new(settings))?;
         Ok(At { position: now.position, value })
     }
 

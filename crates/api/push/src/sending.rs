@@ -6,6 +6,7 @@
 use std::{borrow::Cow, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::try_join_all};
+use halyard_budget::contain;
 use halyard_model::{Error, Result};
 use halyard_peers::Clearance;
 use halyard_protocol::push::{Badge, DropPusher, NotePushFailing};
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     choosing,
-    judge::{Notification, Scene, Target},
+    judge::{Notification, Scene, Target, set_aside},
     reader::Reader,
     shared::RETRY_PAUSE,
 };
@@ -195,7 +196,11 @@ impl Turn<'_> {
         let check =
             || self.is_unchanged(target, notification).map(|it| it.unwrap_or(false)).boxed();
         let clearance = Clearance { checked_at, check_again: &check };
-        let (body, id) = (notification.body(target, self.badge), &self.reader.watcher.id);
+        let id = &self.reader.watcher.id;
+        let Ok(body) = contain("push.body", || notification.body(target, self.badge)) else {
+            set_aside(&id.user, notification.about.as_ref());
+            return Some(Outcome::Dropped);
+        };
         let answer = self.reader.shared.ctx.peers.notify_gateway(&target.url, &body, clearance);
         let answer = answer.await.transpose()?;
         count(if answer.is_ok() { "sent" } else { "failed" });

@@ -1,20 +1,27 @@
 //! What the pushers of this node's slots have in common. Two owners at once only repeat pushes.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
+use halyard_answer::Settings;
+use halyard_budget::contain;
 use halyard_cluster::Update;
 use halyard_http::Ctx;
-use halyard_model::{Frontier, PartitionId, Result};
+use halyard_model::{AccountData, Frontier, PartitionId, Result};
 use halyard_protocol::{
     push::{FindPushers, PusherId},
     tasks::Slot,
 };
 use halyard_runner::{Bounds, Place, Places, Tasks, run_tasks};
 use parking_lot::Mutex;
-use ruma::OwnedUserId;
+use ruma::{OwnedUserId, UserId};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::{
+    judge::Rules,
     pusher,
     recall::Recall,
     registry::{Registry, Watcher},
@@ -35,6 +42,8 @@ pub struct Shared {
     pub ctx: Ctx,
     pub registry: Mutex<Registry>,
     pub recall: Recall,
+    /// The latest that a user's pushers hold.
+    rules: Mutex<HashMap<OwnedUserId, Weak<Rules>>>,
     reading: Places<PartitionId>,
     pub judging: Places<OwnedUserId>,
     /// For work that has turned out to be slow.
@@ -54,6 +63,7 @@ pub fn start(ctx: Ctx) {
         registry: Mutex::new(Registry::new(ctx.feed.current())),
         recall: Recall::new(ctx.cluster.clone()),
         ctx,
+        rules: Mutex::default(),
         reading: Places::new(READING),
         judging: Places::new(JUDGING),
         judging_slowly: Places::new(JUDGING_SLOWLY),
@@ -96,11 +106,32 @@ struct Watching<'a>(&'a Shared, &'a Arc<Watcher>);
 impl Drop for Watching<'_> {
     fn drop(&mut self) {
         self.0.registry.lock().remove(self.1);
+        let (mut rules, user) = (self.0.rules.lock(), &self.1.id.user);
+        if rules.get(user).is_some_and(|it| it.strong_count() == 0) {
+            rules.remove(user);
+        }
         self.0.has_progress.notify_one();
     }
 }
 
 impl Shared {
+    /// One copy for all of a user's pushers. `settings` are made from `written`.
+    pub fn rules(
+        &self,
+        user: &UserId,
+        written: &[AccountData],
+        settings: Arc<Settings>,
+    ) -> Result<Arc<Rules>> {
+        let held = self.rules.lock().get(user).and_then(Weak::upgrade);
+        if let Some(held) = held.filter(|it| it.are(written, &settings)) {
+            return Ok(held);
+        }
+        let rules = contain("push.rules", || Arc::new(Rules::new(user, written, settings)))
+            .inspect_err(|_| tracing::error!(%user, "a user's push rules met a fault"))?;
+        self.rules.lock().insert(user.to_owned(), Arc::downgrade(&rules));
+        Ok(rules)
+    }
+
     pub async fn place_to_read(&self, owner: &str) -> Place<PartitionId> {
         let partition = self.ctx.cluster.map().partition_of(owner);
         self.reading.take(partition).await

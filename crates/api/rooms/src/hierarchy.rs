@@ -6,7 +6,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
-use halyard_model::{Error, Hint, Result};
+use halyard_model::{Error, Hint, Part, Result};
 use halyard_protocol::rooms::AdmitServer;
 use ruma::{
     OwnedRoomId, OwnedServerName, RoomId,
@@ -16,7 +16,6 @@ use ruma::{
     },
     room::RoomType,
 };
-use serde_json::Value;
 
 use crate::summary::{Asker, Described, describe_elsewhere, describe_here};
 
@@ -42,17 +41,19 @@ struct Link {
 fn links(room: &mut Described, suggested_only: bool, depth: u64) -> Vec<Link> {
     let is_space = room.summary.room_type == Some(RoomType::Space);
     let parsed = room.children.drain(..).take(MOST_ROOMS).filter(|_| is_space).filter_map(|raw| {
-        let event: Value = raw.deserialize_as_unchecked().ok()?;
-        let content = &event["content"];
-        let room = OwnedRoomId::try_from(event["state_key"].as_str()?).ok()?;
-        let via = content["via"].as_array().filter(|via| !via.is_empty())?;
-        let via = via.iter().filter_map(|server| server.as_str()?.try_into().ok()).collect();
-        let order = content["order"].as_str().map(str::to_owned).filter(|order| {
+        let event = Part::from(raw.json());
+        let content = event.get("content");
+        let room = OwnedRoomId::try_from(&*event.get("state_key").text()?).ok()?;
+        let mut via = content.get("via").items().peekable();
+        via.peek()?;
+        let via = via.filter_map(|server| server.parse().ok()).collect();
+        let order = content.get("order").text().map(String::from).filter(|order| {
             order.len() <= LONGEST_ORDER && order.bytes().all(|byte| (b' '..=b'~').contains(&byte))
         });
-        let rank = (order.is_none(), order, event["origin_server_ts"].as_u64(), room.clone());
+        let sent = event.get("origin_server_ts").parse::<u64>().ok();
+        let rank = (order.is_none(), order, sent, room.clone());
         let link = Link { room, via, depth };
-        (content["suggested"] == true || !suggested_only).then_some((rank, (raw, link)))
+        (content.get("suggested").is_true() || !suggested_only).then_some((rank, (raw, link)))
     });
     let mut parsed: Vec<_> = parsed.collect();
     parsed.sort_unstable_by(|a, b| a.0.cmp(&b.0));

@@ -8,19 +8,17 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use futures::future::try_join_all;
 use halyard_answer::{PageToken, Settings};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable};
-use halyard_model::{Cursor, Error, Frontier, Membership, PartitionId, Result};
+use halyard_model::{
+    Cursor, Error, Frontier, Json, Membership, PartitionId, Result, Urgency, object,
+};
 use halyard_protocol::{
     accounts::LoadAccounts,
     history::MemberRoom,
     notifications::{ListNotifications, Notified},
 };
 use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
-use ruma::{
-    OwnedRoomId, UserId, api::client::push::get_notifications::v3::Request, push::Action,
-    serde::Raw,
-};
+use ruma::{OwnedRoomId, UserId, api::client::push::get_notifications::v3::Request, serde::Raw};
 use serde::Serialize;
-use serde_json::{Value, json};
 
 use crate::{reader::Reader, threads::Bundles};
 
@@ -36,7 +34,7 @@ pub struct Response {
 
 #[derive(Serialize)]
 struct Notification {
-    actions: Value,
+    actions: Raw<()>,
     event: Raw<()>,
     read: bool,
     room_id: OwnedRoomId,
@@ -139,7 +137,7 @@ async fn show(
         let event = &entry.event.event;
         if event.unsigned.redacted_because.is_none() && reader.sees(entry).await? {
             let notification = Notification {
-                actions: actions(&reader.user, rules, &notified),
+                actions: Raw::from(&actions(&reader.user, rules, &notified)),
                 event: bundles.render(entry),
                 read: *is_read,
                 room_id: notified.room.clone(),
@@ -153,16 +151,17 @@ async fn show(
 
 /// Those of the rule that the event meets. A rule that needs the room's state or much time is not found
 /// again here, and stands as the least that gives the store's verdict.
-fn actions(user: &UserId, rules: &PushRules, notified: &Notified) -> Value {
+fn actions(user: &UserId, rules: &PushRules, notified: &Notified) -> Json {
     let Notified { room, entry, joined, is_highlight, .. } = notified;
     let (effort, no_state) = (Effort::brief(), |_: &str| None);
     let mut subject = Subject::new(&entry.event.event, room, *joined, &no_state, &effort);
     let actions = rules.actions(&mut subject, &display_name(user, None));
-    let agrees = actions.iter().any(Action::should_notify)
-        && actions.iter().any(Action::is_highlight) == *is_highlight;
-    match is_highlight {
-        _ if agrees && !effort.has_run_out() => json!(actions),
-        true => json!(["notify", { "set_tweak": "highlight" }]),
-        false => json!(["notify"]),
+    let counted = if *is_highlight { Urgency::Highlight } else { Urgency::Notify };
+    match actions.filter(|it| it.urgency == counted && !effort.has_run_out()) {
+        Some(actions) => actions.listed.clone(),
+        None if *is_highlight => {
+            Json::array([Json::of("notify"), object! { "set_tweak": "highlight" }])
+        }
+        None => Json::of(&["notify"]),
     }
 }

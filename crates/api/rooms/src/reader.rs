@@ -1,10 +1,7 @@
 //! One user's view of one room, as of one position. Every room read goes through it, so that
 //! membership and history visibility are judged in one place.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-};
+use std::{collections::HashSet, sync::Arc};
 
 use futures::{Stream, TryStreamExt};
 use halyard_answer::{
@@ -23,7 +20,6 @@ use halyard_protocol::{
     moving::{Bearing, FindMoved},
 };
 use ruma::{DeviceId, EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
-use serde::{Deserialize, de::IgnoredAny};
 use tokio::sync::OnceCell;
 
 /// Which keys of a room's state to read.
@@ -273,18 +269,15 @@ pub async fn ignored_by(
     frontier: &Frontier,
     user: &UserId,
 ) -> Result<HashSet<OwnedUserId>> {
-    /// As for sync, an entry that is no user id spoils no other.
-    #[derive(Deserialize)]
-    struct List {
-        ignored_users: HashMap<String, IgnoredAny>,
-    }
     let partition = frontier.map.partition_of(user.as_str());
     let query = LoadAccounts { users: vec![user.into()] };
     let accounts = ctx.cluster.read_partition(frontier, partition, query);
     let settings = accounts.await?.into_iter().flatten().flat_map(|account| account.settings);
-    let lists = settings
-        .filter(|data| data.room.is_none() && data.kind == "m.ignored_user_list")
-        .filter_map(|data| data.content.parse::<List>().ok());
-    let names = lists.flat_map(|list| list.ignored_users.into_keys());
-    Ok(names.filter_map(|name| name.try_into().ok()).collect())
+    let mut ignored = HashSet::new();
+    for list in settings.filter(|data| data.room.is_none() && data.kind == "m.ignored_user_list") {
+        // As for sync, an entry that is no user id spoils no other.
+        let names = list.content.get("ignored_users").fields();
+        ignored.extend(names.filter_map(|(name, _)| UserId::parse(&*name).ok()));
+    }
+    Ok(ignored)
 }

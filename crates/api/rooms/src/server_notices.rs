@@ -17,7 +17,7 @@ use ruma::{
     UInt, UserId,
     api::client::room::create_room::v3::{Request, RoomPreset},
 };
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{create::create_event_from, membership::MemberChange, new_room::NewRoom};
 
@@ -137,14 +137,12 @@ async fn room_for(
 async fn tag(services: &Services, user: &UserId, room: &RoomId) -> Result<()> {
     let (user, room, kind) = (user.to_owned(), Some(room.to_owned()), "m.tag".to_owned());
     let own = GetAccountData { user: user.clone(), room: room.clone(), kind: kind.clone() };
-    let own =
-        services.read(own).await?.and_then(|it| serde_json::from_str::<Value>(it.as_str()).ok());
-    let mut tags = own.and_then(|it| it["tags"].as_object().cloned()).unwrap_or_default();
-    if tags.contains_key(TAG) {
+    let own = services.read(own).await?.unwrap_or_else(Json::empty_object);
+    if !own.get("tags").get(TAG).is_null() {
         return Ok(());
     }
-    tags.insert(TAG.into(), json!({}));
-    let content = Json::of(&json!({ "tags": tags }));
+    let tags = Json::from(own.get("tags")).with(TAG, Json::empty_object());
+    let content = Json::object([("tags", tags)]);
     services
         .cluster
         .write(SetAccountData { user, data: AccountData { room, kind, content } })

@@ -18,7 +18,7 @@ use ruma::{
     events::room::member::MembershipState,
     serde::Raw,
 };
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::{
     long_lists::Listing,
@@ -132,10 +132,9 @@ async fn joined_members(
 fn profiles(state: &State, ours: &ServerName) -> Vec<(OwnedUserId, joined::RoomMember)> {
     let joined = state.events.iter().filter(|event| event.membership == Some(Membership::Join));
     let profiles = joined.filter_map(|event| {
-        let content: Value = event.content.parse().unwrap_or_default();
         let mut member = joined::RoomMember::new();
-        member.display_name = content["displayname"].as_str().map(Into::into);
-        member.avatar_url = content["avatar_url"].as_str().map(Into::into);
+        member.display_name = event.content.get("displayname").text().map(Into::into);
+        member.avatar_url = event.content.get("avatar_url").text().as_deref().map(Into::into);
         Some((event.state_key.as_deref()?.try_into().ok()?, member))
     });
     profiles.filter(|(user, _): &(OwnedUserId, _)| may_be_named(user, ours)).collect()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use halyard_account_api::ask_server;
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Services};
-use halyard_model::{Error, Event, Membership, Result};
+use halyard_model::{Error, Event, Membership, Result, object};
 use halyard_protocol::{
     accounts::ResolveAlias,
     finding::{DescribeRoom, is_open, shown_join_rule},
@@ -23,7 +23,7 @@ use ruma::{
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::{join::locate, threads::raw};
+use crate::join::locate;
 
 const SERVERS_TRIED: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -86,13 +86,13 @@ pub async fn describe_here(
         return Ok(None);
     };
     let strip = |event: &Event| {
-        raw(&json!({
+        Raw::from(&object! {
             "type": event.kind,
             "state_key": event.state_key,
             "sender": event.sender,
             "origin_server_ts": event.origin_server_ts,
             "content": event.content.to_raw(),
-        }))
+        })
     };
     let children = found.children.iter().map(|event| strip(event)).collect();
     let Ok(summary) = found.summary.parse() else { return Ok(None) };

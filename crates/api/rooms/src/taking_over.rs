@@ -81,7 +81,8 @@ pub async fn make_room_admin(ctx: &Ctx, user: &UserId, room: OwnedRoomOrAliasId)
     };
     let giver = giver.ok_or_else(nobody)?;
 
-    let stored = setting(POWER_LEVELS).and_then(|it| it.content.parse::<Value>().ok());
+    let stored = setting(POWER_LEVELS).map(|it| it.content.parse::<Value>());
+    let stored = stored.transpose().map_err(Error::bad_json)?;
     let level = match powers.of(giver.as_str()) {
         UserPowerLevel::Int(level) => level.into(),
         // A creator's level cannot be given. This is enough for all that the room's levels name.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use halyard_answer::{MOST_TIMELINE_BYTES, PageToken, render_bundled};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, check_choice};
-use halyard_model::{Added, Cursor, Error, Ignored, Membership, Result};
+use halyard_model::{Added, Cursor, Error, Ignored, Json, Membership, Result};
 use halyard_protocol::{
     forks::ReadMemberships,
     history::Entry,
@@ -15,7 +15,7 @@ use ruma::{
     api::client::threads::get_threads::v1::{IncludeThreads, Request, Response},
     serde::Raw,
 };
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::{paging::Walked, reader::Reader};
 
@@ -49,12 +49,12 @@ pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<R
         })
     };
     let render = |root: &Entry| {
-        let mut event = bundles.value(root);
+        let mut event = bundles.bundled(root);
         // Others' replies keep the thread in the list, but without what its author wrote.
         if bundles.ignored.contains(&root.event.event.sender) {
-            event["content"] = json!({});
+            event = event.with("content", Json::empty_object());
         }
-        raw(&event)
+        Raw::from(&event)
     };
     let mut response = Response::new(threads.roots.iter().filter(is_wanted).map(render).collect());
     response.next_batch = threads.next.map(|last| reader.print_token(PageToken::before(last)));
@@ -134,7 +134,7 @@ impl<'a> Bundles<'a> {
 
     pub fn render<T>(&self, entry: &Entry) -> Raw<T> {
         match self.by_event.contains_key(&entry.event.event.id) {
-            true => raw(&self.value(entry)),
+            true => Raw::from(&self.bundled(entry)),
             false => self.render_alone(entry),
         }
     }
@@ -150,9 +150,8 @@ impl<'a> Bundles<'a> {
         self.reader.render_as(&viewer.copy_of(entry), membership)
     }
 
-    fn value(&self, entry: &Entry) -> Value {
-        let render =
-            |entry: &Entry| self.render_alone::<Value>(entry).deserialize().unwrap_or_default();
+    fn bundled(&self, entry: &Entry) -> Json {
+        let render = |entry: &Entry| Json::from(&self.render_alone::<()>(entry));
         let bundle = self.by_event.get(&entry.event.event.id);
         render_bundled(entry, bundle.unwrap_or(&Bundle::default()), &render)
     }
@@ -168,5 +167,5 @@ fn end_with(page: &mut Walked, last: usize) {
 }
 
 pub fn raw<T>(value: &Value) -> Raw<T> {
-    Raw::from_json(halyard_model::Json::of(value).to_raw())
+    Raw::from_json(Json::of(value).to_raw())
 }

@@ -73,7 +73,7 @@ pub const INVITE_PERMISSION: &str = "m.invite_permission_config";
 pub const PRESENCE_MESSAGE: &str = "org.halyard.presence";
 
 pub fn blocks_invites(permission: &Json) -> bool {
-    permission.parse::<serde_json::Value>().is_ok_and(|it| it["default_action"] == "block")
+    permission.get("default_action").is_text("block")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

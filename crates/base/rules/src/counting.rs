@@ -173,7 +173,7 @@ impl Split {
         let mut conditions = written.conditions.clone();
         let room = conditions.iter().position(names_a_room).map(|found| conditions.remove(found));
         let mut rest = conditions.clone();
-        let mut rule = CountingRule::new(take_traits(&mut rest), written.urgency());
+        let mut rule = CountingRule::new(take_traits(&mut rest), written.actions.urgency);
         match &rest[..] {
             [] => {}
             [Condition::Sender(sender)] => rule.sender = Some(sender.clone()),
@@ -234,10 +234,7 @@ fn encoded<T: serde::Serialize>(value: &T) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use halyard_model::Json;
-    use ruma::{
-        push::{Action, Ruleset},
-        room_id, user_id,
-    };
+    use ruma::{push::Ruleset, room_id, user_id};
     use serde_json::{Value, json};
 
     use super::*;
@@ -287,8 +284,9 @@ mod tests {
                     let event = Event { kind: kind.into(), sender, content, ..(*base).clone() };
                     let effort = Effort::unlimited();
                     let mut subject = Subject::new(&event, muted, 3, &|_| None, &effort);
-                    let notifies =
-                        rules.actions(&mut subject, "").iter().any(Action::should_notify);
+                    let notifies = rules
+                        .actions(&mut subject, "")
+                        .is_some_and(|it| it.urgency != Urgency::Silent);
                     let is_sifted = counting.silences(ann, &event, muted, 3);
                     assert!(!(notifies && is_sifted), "{event:?}");
                     count += usize::from(is_sifted);
@@ -334,7 +332,7 @@ mod tests {
         let rule = |nth| PushRule {
             id: format!("{nth}"),
             conditions: vec![Condition::HasDisplayName(String::new()); nth],
-            actions: Vec::new(),
+            actions: crate::Actions::read(halyard_model::Part::NULL),
         };
         rules.rules.extend((1..MOST_PASSES).map(rule));
         let event = json!({ "content": { "body": format!("{} {name}", "a".repeat(60_000)) } });

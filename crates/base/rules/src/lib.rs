@@ -5,6 +5,7 @@
 //! member, so the work is split. The room finds an event's [traits](traits_of) and searches its
 //! [`Watchlist`], once. Each member's [`Counting`] then needs only those results.
 
+mod actions;
 mod counting;
 mod effort;
 mod entry;
@@ -15,6 +16,7 @@ mod subject;
 mod traits;
 mod watchlist;
 
+pub use actions::{Actions, MOST_ACTIONS_BYTES};
 pub use counting::{Counting, MOST_NAME_BYTES, is_about};
 pub use effort::Effort;
 pub use entry::{Entry, allowed_rooms, version_in};

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::Event;
+use halyard_model::{Event, Part};
 use ruma::{
     Int, OwnedUserId, UserId, events::room::power_levels::UserPowerLevel, int,
     room_version_rules::AuthorizationRules,
@@ -227,7 +227,7 @@ impl<'a> Fields<'a> {
     }
 
     pub fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, String> {
-        let parsed = self.values.get(name).map(|value| serde_json::from_str(value.get()));
+        let parsed = self.values.get(name).map(|value| Part::from(*value).parse());
         parsed.transpose().map_err(|_| format!("`{name}` in {} is malformed", self.of))
     }
 }

@@ -1,24 +1,35 @@
 //! A user's [push rules] as one list, each with plain conditions.
 //!
 //! `ruma` can try rules too. But it compiles each pattern to a regular expression and panics on a long
-//! one, and it spells out the whole path of every field, which can take 4,000 times an event's size.
+//! one, and it spells out the whole path of every field, which can take 4,000 times an event's size. Its
+//! parsed rules can take 90 times their text, so they are read here piece by piece.
 //!
 //! [push rules]: https://spec.matrix.org/latest/client-server-api/#push-rules
 
 use std::ops::{Bound, RangeBounds};
 
-use halyard_model::{Condition, Json, Urgency};
+use halyard_model::{Condition, Json, Part, object};
 use ruma::{
     OwnedUserId, UserId,
-    events::push_rules::PushRulesEventContent,
-    push::{Action, AnyPushRuleRef, PushCondition, Ruleset},
+    push::{PushCondition, Ruleset},
 };
 use serde_json::json;
 
-use crate::{Subject, glob::lower_case};
+use crate::{Actions, Subject, glob::lower_case};
 
 /// The type of the account data that holds them.
 pub const PUSH_RULES: &str = "m.push_rules";
+
+/// In the order in which they are tried.
+const KINDS: [&str; 5] = ["override", "content", "room", "sender", "underride"];
+const KNOWN_CONDITIONS: [&str; 6] = [
+    "event_match",
+    "event_property_is",
+    "event_property_contains",
+    "contains_display_name",
+    "room_member_count",
+    "sender_notification_permission",
+];
 
 /// `m.mentions` replaces them.
 const OLD_MENTION_RULES: [&str; 3] =
@@ -33,19 +44,21 @@ pub struct PushRules {
 pub(crate) struct PushRule {
     pub id: String,
     pub conditions: Vec<Condition>,
-    pub actions: Vec<Action>,
+    pub actions: Actions,
 }
 
 impl PushRules {
     pub fn new(user: &UserId, rules: &Ruleset) -> Self {
-        let rules = rules.iter().filter(|rule| rule.enabled()).filter_map(PushRule::new);
-        Self { user: user.to_owned(), rules: rules.collect() }
+        Self::parse(user, Some(&object! { "global": rules }))
     }
 
     /// `content` is that of the account data. Without any, the default rules apply.
     pub fn parse(user: &UserId, content: Option<&Json>) -> Self {
-        let stored = content.and_then(|it| it.parse::<PushRulesEventContent>().ok());
-        Self::new(user, &stored.map_or_else(|| Ruleset::server_default(user), |it| it.global))
+        let Some(all) = content.map(|it| it.get("global")).filter(|it| it.is_object()) else {
+            return Self::new(user, &Ruleset::server_default(user));
+        };
+        let of_kind = |kind| all.get(kind).items().filter_map(move |it| PushRule::read(kind, it));
+        Self { user: user.to_owned(), rules: KINDS.into_iter().flat_map(of_kind).collect() }
     }
 
     /// Whether [`Self::actions`] may need the user's name.
@@ -55,7 +68,7 @@ impl PushRules {
     }
 
     /// Those of the first rule that the event meets. `name` is the user's in that room.
-    pub fn actions(&self, subject: &mut Subject, name: &str) -> &[Action] {
+    pub fn actions(&self, subject: &mut Subject, name: &str) -> Option<&Actions> {
         let mut has_name = None;
         let mut meets = |condition: &Condition| match condition {
             Condition::HasDisplayName(_) => *has_name
@@ -63,39 +76,30 @@ impl PushRules {
             _ => subject.meets(condition),
         };
         let met = self.rules.iter().find(|rule| rule.conditions.iter().all(&mut meets));
-        met.map_or(&[], |rule| &rule.actions)
+        met.map(|rule| &rule.actions)
     }
 }
 
 impl PushRule {
-    fn new(rule: AnyPushRuleRef) -> Option<Self> {
-        let mut conditions = match rule {
-            AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) => {
-                rule.conditions.iter().map(condition).collect::<Option<_>>()?
-            }
-            AnyPushRuleRef::Content(rule) => vec![matches("content.body", &rule.pattern)],
-            AnyPushRuleRef::Room(rule) => vec![Condition::Room(rule.rule_id.clone())],
-            AnyPushRuleRef::Sender(rule) => vec![Condition::Sender(rule.rule_id.clone())],
-            _ => return None,
+    fn read(kind: &str, rule: Part) -> Option<Self> {
+        let id = rule.get("rule_id").text().filter(|_| rule.get("enabled").is_true())?;
+        let mut conditions = match kind {
+            "content" => vec![matches("content.body", &rule.get("pattern").text()?)],
+            "room" => vec![Condition::Room(id.as_ref().try_into().ok()?)],
+            "sender" => vec![Condition::Sender(id.as_ref().try_into().ok()?)],
+            _ => rule.get("conditions").items().map(condition).collect::<Option<_>>()?,
         };
-        if OLD_MENTION_RULES.contains(&rule.rule_id()) {
+        if OLD_MENTION_RULES.contains(&&*id) {
             conditions.push(Condition::Lacks { path: split_path(r"content.m\.mentions") });
         }
-        Some(Self { id: rule.rule_id().to_owned(), conditions, actions: rule.actions().to_vec() })
-    }
-
-    pub fn urgency(&self) -> Urgency {
-        match self.actions.iter().any(Action::should_notify) {
-            true if self.actions.iter().any(Action::is_highlight) => Urgency::Highlight,
-            true => Urgency::Notify,
-            false => Urgency::Silent,
-        }
+        Some(Self { id: id.into_owned(), conditions, actions: Actions::read(rule.get("actions")) })
     }
 }
 
 /// `None` for one that no event meets.
-fn condition(written: &PushCondition) -> Option<Condition> {
-    Some(match written {
+fn condition(written: Part) -> Option<Condition> {
+    written.get("kind").text().filter(|kind| KNOWN_CONDITIONS.contains(&&**kind))?;
+    Some(match written.parse().ok()? {
         PushCondition::EventMatch(it) => matches(&it.key, &it.pattern),
         PushCondition::EventPropertyIs(it) => {
             Condition::Is { path: split_path(&it.key), value: json!(it.value).to_string() }
@@ -210,9 +214,9 @@ mod tests {
                     let (joined, effort) =
                         (room.member_count.try_into().unwrap(), Effort::unlimited());
                     let mut subject = Subject::of_json(event.clone(), joined, &|_| None, &effort);
-                    let found = PushRules::new(&room.user_id, &rules)
-                        .actions(&mut subject, "Annie")
-                        .to_vec();
+                    let ours = PushRules::new(&room.user_id, &rules);
+                    let found = ours.actions(&mut subject, "Annie");
+                    let found = found.map_or(Vec::<Value>::new(), |it| it.listed.parse().unwrap());
                     assert_eq!(json!(found), json!(expected), "{event}");
                 }
             }

@@ -115,6 +115,6 @@ impl<'a> Subject<'a> {
 
 /// The name by which a user's rules know them in a room, given their member event.
 pub fn display_name(user: &UserId, member: Option<&Event>) -> String {
-    let content = member.and_then(|event| event.content.parse::<Value>().ok()).unwrap_or_default();
-    content["displayname"].as_str().unwrap_or(user.localpart()).to_owned()
+    let name = member.and_then(|event| event.content.get("displayname").text());
+    name.as_deref().unwrap_or(user.localpart()).to_owned()
 }

@@ -13,7 +13,7 @@ use halyard_model::{Error, Json, Result};
 use serde::Serialize;
 use serde_json::{Serializer, Value, ser::Formatter, value::RawValue};
 
-use crate::untrusted::string_bytes;
+use halyard_model::untrusted::string_bytes;
 
 /// What `serde_json` parses.
 const MAX_DEPTH: usize = 127;

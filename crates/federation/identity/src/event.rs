@@ -110,7 +110,7 @@ impl Object {
             return Err(Error::bad_json(format!("{LABELS} must be a list of different strings")));
         }
         let is_long =
-            |value: &RawValue| crate::untrusted::has_long_integers(value.get().as_bytes());
+            |value: &RawValue| halyard_model::untrusted::has_long_integers(value.get().as_bytes());
         match !rules.authorization.strict_canonical_json && self.0.values().any(|it| is_long(it)) {
             true => Err(Error::bad_json("an integer must be between -2^63 and 2^63")),
             false => Ok(()),

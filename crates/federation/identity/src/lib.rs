@@ -3,13 +3,16 @@
 mod canonical;
 mod event;
 mod redaction;
-mod untrusted;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 pub use canonical::{canonical, canonical_at_any_depth};
 pub use event::{Object, cited_ids, ids_are_hashes, named};
+pub use halyard_model::untrusted::{
+    MAX_NESTING, RESERVED_KEY, breaks_parsers, defused, has_lax_numbers, nests_too_deeply,
+    without_lax_numbers,
+};
 use halyard_model::{Error, Result, SignedEvent};
 pub use redaction::{pruned, pruned_while_owed, remains};
 use ruma::{
@@ -20,10 +23,6 @@ use ruma::{
     signatures::{self, KeyPair, Signature},
 };
 use serde_json::{Value, json};
-pub use untrusted::{
-    MAX_NESTING, RESERVED_KEY, breaks_parsers, defused, has_lax_numbers, nests_too_deeply,
-    without_lax_numbers,
-};
 
 /// The room versions that we can take part in.
 pub const ROOM_VERSIONS: [RoomVersionId; 12] = {

@@ -230,7 +230,8 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
     object.remove("unsigned");
     let mut signed = named(&object, rules).map_err(|error| (None, error))?;
     let malformed = |why: String| (Some(signed.id.clone()), Error::bad_json(why));
-    let mut fields: Fields = signed.pdu.parse().map_err(|error| malformed(error.to_string()))?;
+    let mut fields: Fields =
+        signed.pdu.parse_strictly().map_err(|error| malformed(error.to_string()))?;
     let in_room = match &fields.room_id {
         Some(id) => id == room,
         // From version 12, a room is named after its create event.

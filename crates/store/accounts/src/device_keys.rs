@@ -1,6 +1,6 @@
 //! Devices' identity keys, and making a change of keys known to whoever encrypts for the user.
 
-use halyard_model::{AccountChange, Error, Json, KeyCounts, Result};
+use halyard_model::{AccountChange, Error, Json, KeyCounts, Result, object};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     accounts::{NoteRemoteKeys, NoteRemoteKeysAt, QueueRemoteKeys, ReadKeys, UploadKeys, UserKeys},
@@ -9,9 +9,8 @@ use halyard_protocol::{
 use ruma::{
     DeviceId, OwnedDeviceId, UInt, UserId,
     api::federation::transactions::edu::{DeviceListUpdateContent, Edu, SigningKeyUpdateContent},
-    serde::{JsonObject, Raw},
+    serde::Raw,
 };
-use serde_json::json;
 
 use crate::{
     AnnounceKeys, copies, devices, pre_keys,
@@ -136,9 +135,7 @@ fn read(rows: &Rows, user: &UserId, with_names: bool) -> UserKeys {
     let devices = DEVICES.scan(rows, (user,)).filter_map(|row| {
         let mut keys = row.value.keys?;
         if let Some(name) = row.value.display_name.filter(|_| with_names) {
-            let mut object: JsonObject = keys.parse().expect("stored keys are an object");
-            object.insert("unsigned".into(), json!({ "device_display_name": name }));
-            keys = Json::of(&object);
+            keys = keys.with("unsigned", object! { "device_display_name": name });
         }
         Some((row.key.1, keys))
     });

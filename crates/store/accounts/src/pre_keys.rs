@@ -36,7 +36,7 @@ pub fn register(builder: &mut Builder) {
 fn fingerprint(key: &PreKey) -> Result<[u8; 16]> {
     check_size("A key", key.key.as_str(), MAX_KEY_BYTES)?;
     check_size("A key's id", &format!("{}:{}", key.algorithm, key.name), MAX_ID_BYTES)?;
-    let mut value: CanonicalJsonValue = key.key.parse().map_err(Error::bad_json)?;
+    let mut value: CanonicalJsonValue = key.key.parse_strictly().map_err(Error::bad_json)?;
     if let Some(object) = value.as_object_mut() {
         object.remove("signatures");
     }

@@ -7,10 +7,10 @@
 //!
 //! [the spec]: https://spec.matrix.org/v1.16/client-server-api/#room-upgrades
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use futures::TryFutureExt;
-use halyard_model::{AccountData, Json, Membership, Result, StateKey};
+use halyard_model::{AccountData, Json, Membership, Part, Result, StateKey};
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{history::ReadState, request};
 use ruma::{OwnedRoomId, OwnedUserId, ServerName};
@@ -87,21 +87,15 @@ fn copy(txn: &mut Txn, CopyRoomSettings { user, old, new }: CopyRoomSettings) ->
     if FOLLOWED_UPGRADES.contains(txn, (&user, &new)) {
         return Ok(());
     }
-    let get = |txn: &Txn, room: Option<&OwnedRoomId>, kind| -> Value {
+    let get = |txn: &Txn, room: Option<&OwnedRoomId>, kind| {
         let held = account_data::get(txn, &user, &room.cloned(), kind);
-        held.and_then(|(_, content)| content.parse().ok()).unwrap_or_default()
+        held.map_or_else(Json::empty_object, |(_, content)| content)
     };
     let old_tags = get(txn, Some(&old), "m.tag");
-    let mut edit = |room, kind, change: &dyn Fn(&mut Value)| {
-        let before = get(txn, room, kind);
-        let mut after = before.clone();
-        change(&mut after);
-        if after == before {
-            return Ok(());
-        }
+    let mut edit = |room, kind, change: &dyn Fn(&Json) -> Option<Json>| {
+        let Some(content) = change(&get(txn, room, kind)) else { return Ok(()) };
         FOLLOWED_UPGRADES.put(txn, (&user, &new), &());
-        let data =
-            AccountData { room: room.cloned(), kind: kind.into(), content: Json::of(&after) };
+        let data = AccountData { room: room.cloned(), kind: kind.into(), content };
         account_data::set(txn, &user, data)
     };
     edit(Some(&new), "m.tag", &|tags| add_tags(tags, &old_tags))?;
@@ -109,53 +103,61 @@ fn copy(txn: &mut Txn, CopyRoomSettings { user, old, new }: CopyRoomSettings) ->
     edit(None, "m.push_rules", &|rules| add_push_rules(rules, old.as_str(), new.as_str()))
 }
 
-fn add_tags(content: &mut Value, old: &Value) {
-    let tags = |content: &Value| content["tags"].as_object().cloned().unwrap_or_default();
-    let mut merged = tags(old);
-    if !merged.is_empty() {
-        merged.extend(tags(content));
-        *content = json!({ "tags": merged });
-    }
+/// This and the next return `None` if nothing changes. Account data is too large to parse whole.
+fn add_tags(content: &Json, old: &Json) -> Option<Json> {
+    let mut tags = BTreeMap::from_iter(old.get("tags").fields());
+    let own = BTreeMap::from_iter(content.get("tags").fields());
+    tags.keys().find(|tag| !own.contains_key(*tag))?;
+    tags.extend(own);
+    let tags = Json::object(tags.into_iter().map(|(name, tag)| (name, tag.into())));
+    Some(Json::object([("tags", tags)]))
 }
 
-fn lists_in(object: Option<&mut Value>) -> impl Iterator<Item = &mut Vec<Value>> {
-    let fields = object.and_then(Value::as_object_mut).into_iter().flatten();
-    fields.filter_map(|(_, list)| list.as_array_mut())
-}
-
-fn add_direct_chat(content: &mut Value, old: &str, new: &str) {
-    for rooms in lists_in(Some(content)) {
-        if rooms.contains(&old.into()) && !rooms.contains(&new.into()) {
-            rooms.push(new.into());
-        }
-    }
+fn add_direct_chat(content: &Json, old: &str, new: &str) -> Option<Json> {
+    change_fields(content.part(), |_, rooms| {
+        let has = |room| rooms.items().any(|it| it.is_text(room));
+        let longer = || Json::array(rooms.items().map(Json::from).chain([Json::of(new)]));
+        (has(old) && !has(new)).then(longer)
+    })
 }
 
 /// Each copy comes just after its original, and so has the same rank among the others.
-fn add_push_rules(content: &mut Value, old: &str, new: &str) {
-    for rules in lists_in(content.get_mut("global")) {
-        let taken = HashSet::<_>::from_iter(rules.iter().map(|it| it["rule_id"].clone()));
-        for rule in std::mem::take(rules) {
-            let copy = rule_for(&rule, old, new).filter(|copy| !taken.contains(&copy["rule_id"]));
-            rules.extend([rule].into_iter().chain(copy));
-        }
-    }
+fn add_push_rules(content: &Json, old: &str, new: &str) -> Option<Json> {
+    let global = change_fields(content.get("global"), |_, rules| {
+        let taken = HashSet::<_>::from_iter(rules.items().map(|it| it.get("rule_id").text()));
+        let is_new = |copy: &Json| !taken.contains(&copy.get("rule_id").text());
+        let both =
+            |rule| [Json::from(rule)].into_iter().chain(rule_for(rule, old, new).filter(is_new));
+        let all = Vec::from_iter(rules.items().flat_map(both));
+        (all.len() > rules.items().count()).then(|| Json::array(all))
+    })?;
+    Some(content.with("global", global))
 }
 
 /// The same rule for `new`, if this one names `old` by its id or in a condition.
-fn rule_for(rule: &Value, old: &str, new: &str) -> Option<Value> {
-    let (mut copy, id) = (rule.clone(), rule["rule_id"].as_str()?);
-    let conditions = copy.get_mut("conditions").and_then(Value::as_array_mut).into_iter().flatten();
-    for condition in conditions.filter(|condition| condition["key"] == "room_id") {
-        for field in ["pattern", "value"] {
-            if condition[field] == old {
-                condition[field] = new.into();
-            }
-        }
+fn rule_for(rule: Part, old: &str, new: &str) -> Option<Json> {
+    let (id, conditions) = (rule.get("rule_id").text()?, rule.get("conditions"));
+    let moved = |condition: Part| {
+        let condition = Some(condition).filter(|it| it.get("key").is_text("room_id"))?;
+        change_fields(condition, |name, value| {
+            (matches!(name, "pattern" | "value") && value.is_text(old)).then(|| Json::of(new))
+        })
+    };
+    let mut copy = Json::from(rule);
+    if conditions.items().any(|it| moved(it).is_some()) {
+        let all = conditions.items().map(|it| moved(it).unwrap_or_else(|| it.into()));
+        copy = copy.with("conditions", Json::array(all));
+    } else if id != old {
+        return None;
     }
-    (id == old || copy != *rule).then(|| {
-        let id = if id.contains(old) { id.replace(old, new) } else { format!("{id}.{new}") };
-        copy["rule_id"] = id.into();
-        copy
-    })
+    let id = if id.contains(old) { id.replace(old, new) } else { format!("{id}.{new}") };
+    Some(copy.with("rule_id", Json::of(&id)))
+}
+
+/// `None` if `change` leaves every field as it is.
+fn change_fields(object: Part, change: impl Fn(&str, Part) -> Option<Json>) -> Option<Json> {
+    let changed = object.fields().filter_map(|(name, value)| Some((change(&name, value)?, name)));
+    let changed = Vec::from_iter(changed.map(|(value, name)| (name, value)));
+    let all = object.fields().map(|(name, value)| (name, value.into()));
+    (!changed.is_empty()).then(|| Json::object(all.chain(changed)))
 }

@@ -43,8 +43,8 @@ impl SignedKey {
             #[serde(default)]
             signatures: BTreeMap<String, Texts>,
         }
-        let Parts { keys: public_keys, signatures } = json.parse()?;
-        let mut body: CanonicalJsonObject = json.parse()?;
+        let Parts { keys: public_keys, signatures } = json.parse_strictly()?;
+        let mut body: CanonicalJsonObject = json.parse_strictly()?;
         body.retain(|field, _| field != "signatures" && field != "unsigned");
         Ok(Self { body, public_keys, signatures })
     }

@@ -4,12 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{
     Audience, Delta, Event, Extra, GapChanges, Json, Membership, Replaced, Result, TimelineEvent,
-    Transaction, Unsigned,
+    Transaction, Unsigned, object,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId};
 use rustc_hash::FxHashMap;
-use serde_json::json;
 
 use crate::{
     Contested, EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, status::Verdict,
@@ -288,7 +287,7 @@ impl Graph<'_> {
     /// A redaction in client format, for its target's `redacted_because`.
     fn as_cause(&self, redaction: &Node, target: &Node) -> Json {
         let pdu = self.for_clients(redaction);
-        Json::of(&json!({
+        object! {
             "event_id": pdu.id(),
             "room_id": self.room,
             "sender": pdu.fields.sender,
@@ -296,7 +295,7 @@ impl Graph<'_> {
             "origin_server_ts": pdu.fields.origin_server_ts,
             "content": pdu.fields.content,
             "redacts": target.id(),
-        }))
+        }
     }
 }
 

@@ -108,7 +108,7 @@ pub struct Fields {
 
 impl Pdu {
     pub fn parse(signed: SignedEvent) -> serde_json::Result<Self> {
-        let fields = signed.pdu.parse()?;
+        let fields = signed.pdu.parse_strictly()?;
         let mut pdu = Self { signed, fields, membership: None, facts: OnceLock::new() };
         if pdu.fields.kind == TimelineEventType::RoomMember && pdu.fields.state_key.is_some() {
             pdu.membership = pdu.content_field("membership");

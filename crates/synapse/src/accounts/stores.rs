@@ -4,11 +4,10 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
-use halyard_model::Json;
+use halyard_model::{Json, object};
 use halyard_protocol::{accounts::Backup, moving::AccountPart};
 use itertools::Itertools;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
-use serde_json::json;
 use tokio::sync::Semaphore;
 
 use super::{Account, Batch};
@@ -178,13 +177,13 @@ impl Account<'_> {
             }
             let keys = Vec::from_iter(rows.into_iter().map(
                 |(session, index, forwarded, is_verified, data)| {
-                    let key = json!({
+                    let key = object! {
                         "first_message_index": index,
                         "forwarded_count": forwarded,
                         "is_verified": is_verified,
                         "session_data": data.to_raw(),
-                    });
-                    (session, Json::of(&key))
+                    };
+                    (session, key)
                 },
             ));
             let pages = keys.chunks(ROWS_A_PART).pad_using(1, |_| &[]).enumerate();

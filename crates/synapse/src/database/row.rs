@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail};
 use halyard_identity::defused;
-use halyard_model::Json;
+use halyard_model::{Json, Part};
 use ruma::{
     OwnedDeviceId, OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId,
 };
@@ -89,7 +89,7 @@ from_cell! {
     OwnedDeviceId = |text: String| text.into();
     OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId =
         |text: String| text.try_into()?;
-    Value = |bytes: Vec<u8>| serde_json::from_slice(&defused(&bytes))?;
+    Value = |bytes: Vec<u8>| Part::from(serde_json::from_slice::<&RawValue>(&defused(&bytes))?).parse()?;
     Json = |bytes: Vec<u8>| serde_json::from_slice::<&RawValue>(&defused(&bytes))?.into();
 }
 

@@ -10,14 +10,13 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Added, Event, Json, Result, agreed_ms};
+use halyard_model::{Added, Event, Json, Result, agreed_ms, object};
 use halyard_protocol::{
     history::Entry,
     relations::{Bundle, ReadBundles},
 };
 use ruma::OwnedEventId;
 use serde::Deserialize;
-use serde_json::{Map, Value, json};
 
 use crate::{
     MOST_TIMELINE_BYTES, Placed, Question, Reading, RoomSource, Shown, Timeline, render_event,
@@ -68,8 +67,7 @@ pub(crate) async fn attach(
         let event = viewer.copy_of(entry);
         let reading = Reading::new(&event, question.user, Some(question.device), agreed_ms());
         let reading = reading.by(viewer.membership_after(entry));
-        serde_json::from_str(render_event(&event, Some(room.id()), Some(reading)).get())
-            .unwrap_or_default()
+        Json::from(&*render_event(&event, Some(room.id()), Some(reading)))
     };
     let mut kept = 0;
     timeline.bytes = 0;
@@ -81,7 +79,7 @@ pub(crate) async fn attach(
         timeline.bytes += placed.shown.event.bytes();
         if let Some(bundle) = bundles.get(&placed.shown.event.id) {
             timeline.bytes += bundle.bytes();
-            let relations = Json::of(&render_bundle(bundle, &render));
+            let relations = Json::object(render_bundle(bundle, &render));
             let shown = Shown::bundling(placed.shown.event.clone(), relations);
             *placed = Arc::new(Placed { entry: placed.entry.clone(), shown });
         }
@@ -91,32 +89,32 @@ pub(crate) async fn attach(
 }
 
 /// `entry` as `render` gives it, with its bundle.
-pub fn render_bundled(entry: &Entry, bundle: &Bundle, render: &impl Fn(&Entry) -> Value) -> Value {
-    let (mut event, relations) = (render(entry), render_bundle(bundle, render));
-    if !relations.is_empty() {
-        event["unsigned"]["m.relations"] = relations.into();
+pub fn render_bundled(entry: &Entry, bundle: &Bundle, render: &impl Fn(&Entry) -> Json) -> Json {
+    let (event, relations) = (render(entry), render_bundle(bundle, render));
+    if relations.is_empty() {
+        return event;
     }
-    event
+    let unsigned = Json::from(event.get("unsigned"));
+    event.with("unsigned", unsigned.with("m.relations", Json::object(relations)))
 }
 
-fn render_bundle(bundle: &Bundle, render: &impl Fn(&Entry) -> Value) -> Map<String, Value> {
-    let mut relations = Map::new();
+fn render_bundle(bundle: &Bundle, render: &impl Fn(&Entry) -> Json) -> Vec<(&'static str, Json)> {
+    let mut relations = Vec::new();
     if let Some(thread) = &bundle.thread {
         let edited = Bundle { edit: thread.latest_edit.clone(), ..Bundle::default() };
-        let summary = json!({
-            "latest_event": render_bundled(&thread.latest, &edited, render),
+        let summary = object! {
+            "latest_event": render_bundled(&thread.latest, &edited, render).to_raw(),
             "count": thread.count,
             "current_user_participated": thread.participated,
-        });
-        relations.insert("m.thread".into(), summary);
+        };
+        relations.push(("m.thread", summary));
     }
     if let Some(edit) = &bundle.edit {
-        relations.insert("m.replace".into(), render(edit));
+        relations.push(("m.replace", render(edit)));
     }
-    let references = bundle.references.iter();
-    let chunk: Vec<_> = references.map(|it| json!({ "event_id": it.event.event.id })).collect();
-    if !chunk.is_empty() {
-        relations.insert("m.reference".into(), json!({ "chunk": chunk }));
+    if !bundle.references.is_empty() {
+        let chunk = bundle.references.iter().map(|it| object! { "event_id": it.event.event.id });
+        relations.push(("m.reference", Json::object([("chunk", Json::array(chunk))])));
     }
     relations
 }

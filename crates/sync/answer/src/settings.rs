@@ -8,7 +8,7 @@ use halyard_model::{
 };
 use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
-use serde_json::{Value, json};
+use serde_json::json;
 
 const IGNORED_USERS: &str = "m.ignored_user_list";
 
@@ -65,11 +65,9 @@ impl Settings {
     pub fn take_in(&mut self, user: &UserId, data: &AccountData) {
         match data.kind.as_str() {
             IGNORED_USERS => {
-                let content: Value = data.content.parse().unwrap_or_default();
-                let users = content["ignored_users"].as_object();
-                let users = users.into_iter().flat_map(|users| users.keys());
+                let users = data.content.get("ignored_users").fields().map(|(user, _)| user);
                 self.ignored =
-                    Arc::new(users.filter_map(|user| UserId::parse(user).ok()).collect());
+                    Arc::new(users.filter_map(|user| UserId::parse(&*user).ok()).collect());
                 self.counting = self.counting.with_ignored(self.ignored.clone());
             }
             INVITE_PERMISSION => self.blocks_invites = blocks_invites(&data.content),

@@ -3,20 +3,23 @@
 use std::sync::Arc;
 
 use halyard_model::{Json, Membership, PRESENCE_MESSAGE, Result};
-use halyard_presence::{Circle, Local, Presence};
+use halyard_presence::{Circle, Local, MOST_MESSAGE_BYTES, Presence};
 use halyard_protocol::accounts::GetAccountData;
 use ruma::UserId;
-use serde_json::Value;
 
 use crate::{
     Backend, Worker,
     cache::{crowd, pending::News},
 };
 
+/// Enough for the longest message, however it is escaped.
+const MOST_CONTENT_BYTES: usize = 8 * MOST_MESSAGE_BYTES;
+
+/// A client can also write this account data itself, and it is read for each request and tick.
 fn message_in(content: &Json) -> Option<String> {
-    let text = content.parse::<Value>().ok()?["status_msg"].as_str()?.to_owned();
-    // A client can also write this account data itself.
-    (text.len() <= halyard_presence::MOST_MESSAGE_BYTES).then_some(text)
+    let content = Some(content).filter(|it| it.as_str().len() <= MOST_CONTENT_BYTES)?;
+    let text = content.get("status_msg").text()?;
+    (text.len() <= MOST_MESSAGE_BYTES).then(|| text.into_owned())
 }
 
 impl<B: Backend> Worker<B> {
@@ -59,5 +62,19 @@ impl<B: Backend> Worker<B> {
         let users = viewers.iter().filter_map(|viewer| directory.user(&viewer.user)).collect();
         drop(directory);
         crowd::wake(users, News::Signals);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::object;
+
+    use super::*;
+
+    #[test]
+    fn the_longest_message_is_read_and_far_larger_data_is_not() {
+        let longest = "\u{1}".repeat(MOST_MESSAGE_BYTES);
+        assert_eq!(message_in(&object! { "status_msg": longest }), Some(longest));
+        assert_eq!(message_in(&object! { "status_msg": "hi", "more": vec![0; 500_000] }), None);
     }
 }

@@ -6,22 +6,18 @@ use std::{
 };
 
 use halyard_answer::{Shown, render_event};
-use halyard_model::{Cursor, Event, Membership, Receipt};
+use halyard_budget::contain;
+use halyard_model::{Cursor, Event, Json, Membership, Receipt};
 use halyard_protocol::bridges::{Item, Queued};
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId};
 use serde::Serialize;
-use serde_json::{
-    Value, json,
-    value::{RawValue, to_raw_value},
-};
+use serde_json::{Value, json, value::RawValue};
 
 /// Bridges on `aiohttp` refuse a body of this size.
 const TOO_LARGE: usize = 1 << 20;
 
 type Typing = [(OwnedRoomId, Vec<OwnedUserId>)];
 type ByDevice<T> = BTreeMap<OwnedUserId, BTreeMap<OwnedDeviceId, T>>;
-/// Its values stay as they were written.
-type Fields = BTreeMap<String, Box<RawValue>>;
 
 /// The unstable names are those of MSC4203 and MSC3202.
 #[derive(Default, Serialize)]
@@ -32,7 +28,7 @@ struct Body {
     #[serde(rename = "de.sorunome.msc2409.ephemeral", skip_serializing_if = "Vec::is_empty")]
     unstable_ephemeral: Vec<Value>,
     #[serde(rename = "de.sorunome.msc2409.to_device", skip_serializing_if = "Vec::is_empty")]
-    to_device: Vec<Fields>,
+    to_device: Vec<Box<RawValue>>,
     #[serde(rename = "org.matrix.msc3202.device_lists", skip_serializing_if = "Option::is_none")]
     device_lists: Option<DeviceLists>,
     #[serde(rename = "org.matrix.msc3202.device_one_time_keys_count")]
@@ -86,30 +82,10 @@ fn without_redaction(mut item: Item) -> Item {
 fn write(items: impl Iterator<Item = Item>, typing: &Typing) -> Vec<u8> {
     let mut body = Body::default();
     for item in items {
-        match item {
-            Item::Event(room, event) => body.events.push(room_event(&room, &event)),
-            Item::Tombstone(room, key, last) => {
-                body.events.push(Shown::tombstone(&key, &last).render_in(&room))
-            }
-            Item::Receipt(room, it) => body.ephemeral.push(receipt(&room, it)),
-            Item::KeysChanged(_, user) => {
-                _ = body.device_lists.get_or_insert_default().changed.insert(user)
-            }
-            Item::ToDevice(user, device, event) => {
-                let mut fields: Fields = event.parse().unwrap_or_default();
-                fields.extend([
-                    ("to_user_id".into(), raw(&user)),
-                    ("to_device_id".into(), raw(&device)),
-                ]);
-                body.to_device.push(fields);
-            }
-            Item::KeyCounts(user, device, counts) => {
-                body.one_time_keys
-                    .entry(user.clone())
-                    .or_default()
-                    .insert(device.clone(), counts.one_time);
-                body.fallback_keys.entry(user).or_default().insert(device, counts.unused_fallback);
-            }
+        // An item is added in one step, so one that meets a panic leaves nothing behind.
+        if contain("bridge.item", || body.add(&item)).is_err() {
+            let event = if let Item::Event(_, it) = &item { Some(it.id.as_str()) } else { None };
+            tracing::error!(event, "an item for a bridge met a fault, and is not sent");
         }
     }
     for counts in body.one_time_keys.values_mut().flat_map(BTreeMap::values_mut) {
@@ -123,25 +99,42 @@ fn write(items: impl Iterator<Item = Item>, typing: &Typing) -> Vec<u8> {
     serde_json::to_vec(&body).expect("its keys are text")
 }
 
-fn raw(value: &impl Serialize) -> Box<RawValue> {
-    to_raw_value(value).expect("its keys are text")
+impl Body {
+    fn add(&mut self, item: &Item) {
+        match item {
+            Item::Event(room, event) => self.events.push(room_event(room, event)),
+            Item::Tombstone(room, key, last) => {
+                self.events.push(Shown::tombstone(key, last).render_in(room))
+            }
+            Item::Receipt(room, it) => self.ephemeral.push(receipt(room, it.clone())),
+            Item::KeysChanged(_, user) => {
+                _ = self.device_lists.get_or_insert_default().changed.insert(user.clone())
+            }
+            Item::ToDevice(user, device, event) => {
+                let event = event.with("to_user_id", Json::of(user));
+                self.to_device.push(event.with("to_device_id", Json::of(device)).to_raw());
+            }
+            Item::KeyCounts(user, device, counts) => {
+                let one_time = self.one_time_keys.entry(user.clone()).or_default();
+                one_time.insert(device.clone(), counts.one_time.clone());
+                let fallback = self.fallback_keys.entry(user.clone()).or_default();
+                fallback.insert(device.clone(), counts.unused_fallback.clone());
+            }
+        }
+    }
 }
 
 /// An invite or a knock from outside comes with what the other server has said of the room.
 fn room_event(room: &RoomId, event: &Event) -> Box<RawValue> {
     let plain = render_event(event, Some(room), None);
     let Some(state) = event.unsigned.stripped_state() else { return plain };
-    let parse = |json: &RawValue| serde_json::from_str::<Fields>(json.get()).expect("we wrote it");
-    let mut fields = parse(&plain);
-    let mut unsigned = parse(&fields["unsigned"]);
     let name = if event.membership == Some(Membership::Knock) {
         "knock_room_state"
     } else {
         "invite_room_state"
     };
-    unsigned.insert(name.into(), state.to_raw());
-    fields.insert("unsigned".into(), raw(&unsigned));
-    raw(&fields)
+    let plain = Json::from(&*plain);
+    plain.with("unsigned", Json::from(plain.get("unsigned")).with(name, state.clone())).to_raw()
 }
 
 fn receipt(room: &RoomId, Receipt { user, private, thread, event, ts }: Receipt) -> Value {

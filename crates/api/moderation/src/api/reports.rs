@@ -1,6 +1,6 @@
 //! Reading and closing reports.
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
     history::ReadEvent,
     oversight::RoomFact,
@@ -9,7 +9,7 @@ use halyard_protocol::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Answer, Call, Direction, answer, done, event_json, with};
+use super::{Answer, Call, Direction, RawAnswer, answer, done, event_json, with};
 
 /// All must be of one kind.
 async fn describe(call: &Call, reports: &[Filed]) -> Result<Vec<Value>> {
@@ -59,14 +59,15 @@ async fn named(call: &Call, kind: Kind) -> Result<Filed> {
         .ok_or_else(|| Error::not_found("There is no such report"))
 }
 
-pub async fn get(call: Call, kind: Kind) -> Answer {
+pub async fn get(call: Call, kind: Kind) -> RawAnswer {
     let filed = named(&call, kind).await?;
-    let mut fields = describe(&call, std::slice::from_ref(&filed)).await?.remove(0);
+    let mut fields = Json::of(&describe(&call, std::slice::from_ref(&filed)).await?[0]);
     if let Some((room, event)) = filed.report.room.zip(filed.report.event) {
         let entry = call.read(ReadEvent { room: room.clone(), event }).await?;
-        fields["event_json"] = json!(entry.map(|it| event_json(&it.event.event, &room)));
+        let event = entry.map_or(Json::of(&()), |it| event_json(&it.event.event, &room));
+        fields = fields.with("event_json", event);
     }
-    answer(fields)
+    Ok(fields.into())
 }
 
 pub async fn close(call: Call, kind: Kind) -> Answer {

@@ -4,7 +4,7 @@ pub mod shutting;
 
 use std::sync::Arc;
 
-use halyard_model::{Error, Event, Membership, Result};
+use halyard_model::{Error, Event, Json, Membership, Result};
 use halyard_protocol::{
     accounts::ReadCredentials,
     history::ReadState,
@@ -14,7 +14,7 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Answer, Call, Direction, answer, done, event_json, with};
+use super::{Answer, Call, Direction, RawAnswer, answer, done, event_json, with};
 
 const LISTED: [RoomFact; 15] = {
     use RoomFact::*;
@@ -55,7 +55,7 @@ pub async fn list(call: Call) -> Answer {
     let window = call.window(Direction::Forwards)?;
     let query = RankRooms { term, is_listed, is_empty, order, window };
     let (page, total) = crate::find_rooms(call.cluster(), query, &LISTED).await?;
-    let rooms = Vec::from_iter(page.iter().map(|room| room.to_raw()));
+    let rooms = Vec::from_iter(page.iter().map(facts_in));
     let list = json!({"rooms": rooms, "offset": window.from, "total_rooms": total});
     let previous = (window.from > 0).then(|| window.from.saturating_sub(window.limit));
     answer(with(with(list, "next_batch", window.next(total)), "prev_batch", previous))
@@ -64,7 +64,12 @@ pub async fn list(call: Call) -> Answer {
 pub async fn get(call: Call) -> Answer {
     let facts = [&LISTED[..], &[RoomFact::Topic, RoomFact::Avatar]].concat();
     let found = crate::room(call.cluster(), &call.argument::<OwnedRoomId>(0)?, &facts).await?;
-    answer(json!(found.to_raw()))
+    answer(facts_in(&found))
+}
+
+/// They are a few short texts and numbers.
+fn facts_in(room: &Json) -> Value {
+    room.parse().expect("all valid JSON reads as a value")
 }
 
 async fn known_room(call: &Call) -> Result<OwnedRoomId> {
@@ -90,7 +95,7 @@ pub async fn members(call: Call) -> Answer {
     answer(json!({"members": members, "total": members.len()}))
 }
 
-pub async fn state(call: Call) -> Answer {
+pub async fn state(call: Call) -> RawAnswer {
     #[derive(Deserialize)]
     struct Wanted {
         r#type: Option<String>,
@@ -98,7 +103,7 @@ pub async fn state(call: Call) -> Answer {
     let (room, wanted): (_, Wanted) = (known_room(&call).await?, call.query()?);
     let mut events = current_state(&call, &room, true).await?;
     events.retain(|event| wanted.r#type.as_ref().is_none_or(|kind| *kind == event.kind));
-    answer(json!({"state": Value::from_iter(events.iter().map(|it| event_json(it, &room)))}))
+    Ok(Json::object([("state", Json::array(events.iter().map(|it| event_json(it, &room))))]).into())
 }
 
 /// The account that the body names, or else the admin's own.

@@ -25,11 +25,11 @@ struct Shown {
 
 /// With the fields that both dialects have, besides `fields`.
 fn show(name: &str, delayed: &Delayed, content: &Json, mut fields: Value) -> Shown {
-    fields["delay_id"] = json!(name);
-    fields["room_id"] = json!(delayed.room);
-    fields["type"] = json!(delayed.kind);
+    fields["delay_id"] = name.into();
+    fields["room_id"] = delayed.room.as_str().into();
+    fields["type"] = delayed.kind.as_str().into();
     if let Some(key) = &delayed.state_key {
-        fields["state_key"] = json!(key);
+        fields["state_key"] = key.as_str().into();
     }
     Shown { fields, content: content.to_raw() }
 }

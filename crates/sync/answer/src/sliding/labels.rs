@@ -10,7 +10,6 @@ use std::{
 
 use halyard_model::{AccountData, Event};
 use ruma::{OwnedRoomId, RoomId};
-use serde_json::Value;
 
 use super::fingerprint;
 
@@ -43,10 +42,7 @@ impl Children {
     }
 
     pub fn among(state: &[Arc<Event>]) -> impl Iterator<Item = String> {
-        let has_via = |child: &&Arc<Event>| {
-            let content: Value = child.content.parse().unwrap_or_default();
-            content["via"].as_array().is_some_and(|via| !via.is_empty())
-        };
+        let has_via = |child: &&Arc<Event>| child.content.get("via").items().next().is_some();
         let children = state.iter().filter(|event| event.kind == "m.space.child");
         children.filter(has_via).filter_map(|child| child.state_key.clone())
     }
@@ -78,15 +74,13 @@ impl Labels {
             !rooms.is_empty()
         });
         for AccountData { room, content, .. } in written {
-            let content: Value = content.parse().unwrap_or_default();
             if let Some(room) = room {
-                for (tag, _) in content["tags"].as_object().into_iter().flatten() {
-                    self.tagged.entry(tag.clone()).or_default().insert(room.clone());
+                for (tag, _) in content.get("tags").fields() {
+                    self.tagged.entry(tag.into_owned()).or_default().insert(room.clone());
                 }
             } else {
-                let by_user = content.as_object().into_iter().flat_map(|users| users.values());
-                let rooms = by_user.filter_map(Value::as_array).flatten().filter_map(Value::as_str);
-                self.direct = rooms.map(str::to_owned).collect();
+                let rooms = content.part().fields().flat_map(|(_, rooms)| rooms.items());
+                self.direct = rooms.filter_map(|room| Some(room.text()?.into_owned())).collect();
             }
         }
     }

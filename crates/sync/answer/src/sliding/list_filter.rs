@@ -1,9 +1,8 @@
 //! Which rooms a list holds. It is judged as of a position, so that an old window can be redrawn.
 
-use halyard_model::{Error, Membership, Position, Result};
+use halyard_model::{Error, Membership, Part, Position, Result};
 use ruma::{RoomId, UserId};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use super::Labels;
 use crate::{RoomSource, Selection, Viewer, step::ENCRYPTION};
@@ -102,19 +101,22 @@ impl ListFilter {
         let at = if is_joined { at } else { own.position };
         let own = if is_joined { None } else { room.members(at, &[user.as_str()]).await?.pop() };
         let brought = own.as_ref().and_then(|own| own.event.unsigned.stripped_state());
-        let (is_encrypted, create) = match brought {
+        let type_in = |create: Part| Some(create.get("type").text()?.into_owned());
+        let (is_encrypted, kind) = match brought {
             Some(brought) => {
-                let events: Vec<Value> = brought.parse().unwrap_or_default();
-                let find = |kind: &str| events.iter().find(|event| event["type"] == kind);
-                (find(ENCRYPTION.0).is_some(), find(CREATE).map(|it| it["content"].clone()))
+                let find = |kind| brought.part().items().find(|it| it.get("type").is_text(kind));
+                (
+                    find(ENCRYPTION.0).is_some(),
+                    find(CREATE).and_then(|it| type_in(it.get("content"))),
+                )
             }
             None => {
                 let outline = room.state(at, Selection::Outline).await?;
-                let create = outline.get((CREATE, "")).and_then(|it| it.event.content.parse().ok());
-                (outline.get(ENCRYPTION).is_some(), create)
+                let kind =
+                    outline.get((CREATE, "")).and_then(|it| type_in(it.event.content.part()));
+                (outline.get(ENCRYPTION).is_some(), kind)
             }
         };
-        let kind = create.and_then(|create: Value| Some(create["type"].as_str()?.to_owned()));
         Ok(self.is_encrypted.is_none_or(|wanted| wanted == is_encrypted)
             && (self.room_types.is_empty() || self.room_types.contains(&kind))
             && !self.not_room_types.contains(&kind))

@@ -5,7 +5,6 @@ use std::{collections::BTreeSet, sync::Arc};
 use halyard_model::{AccountData, Cursor, Frontier, KeyCounts, Membership};
 use halyard_protocol::history::bumps;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
-use serde_json::Value;
 
 use super::{Connection, Entry, Labels, ListSet, ListState, Request};
 use crate::{
@@ -325,8 +324,7 @@ fn summary(out: &mut Writer, joined: &Joined) {
 
 /// A field of an event's content, if it is a text.
 fn text(shown: &Shown, field: &str) -> Option<String> {
-    let content: Value = shown.event.content.parse().ok()?;
-    Some(content[field].as_str().filter(|text| !text.is_empty())?.to_owned())
+    Some(shown.event.content.get(field).text().filter(|text| !text.is_empty())?.into_owned())
 }
 
 fn account_data(out: &mut Writer, data: &[AccountData]) {

@@ -10,6 +10,8 @@ use ruma::Int;
 
 /// Clients' parsers stop at 128 levels, and a sync response wraps content in a few more.
 pub const MAX_NESTING: usize = 100;
+/// `serde_json` stops at 128.
+const READABLE_NESTING: usize = 120;
 
 pub const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 const STAND_IN: &[u8] = br#""org.halyard.reserved""#;
@@ -17,10 +19,11 @@ const STAND_IN: &[u8] = br#""org.halyard.reserved""#;
 const LONGEST_ESCAPE: usize = 6;
 
 enum Token {
-    Open,
-    Close,
+    Open(usize),
+    Close(usize),
     /// With its quotes.
     Key(Range<usize>),
+    Text(Range<usize>),
     Number(Range<usize>),
 }
 
@@ -29,9 +32,9 @@ pub fn nests_too_deeply(json: &[u8]) -> bool {
     let mut depth = 0_usize;
     tokens(json).any(|token| {
         match token {
-            Token::Open => depth += 1,
-            Token::Close => depth = depth.saturating_sub(1),
-            Token::Key(_) | Token::Number(_) => {}
+            Token::Open(_) => depth += 1,
+            Token::Close(_) => depth = depth.saturating_sub(1),
+            _ => {}
         }
         depth > MAX_NESTING
     })
@@ -54,7 +57,7 @@ pub fn has_lax_numbers(json: &[u8]) -> bool {
 }
 
 /// Whether JSON has an integer that does not fit 64 bits with a sign.
-pub(crate) fn has_long_integers(json: &[u8]) -> bool {
+pub fn has_long_integers(json: &[u8]) -> bool {
     numbers(json).map(|number| &json[number]).any(|text| {
         text.iter().all(|it| it.is_ascii_digit() || *it == b'-')
             && std::str::from_utf8(text).is_ok_and(|it| it.parse::<i64>().is_err())
@@ -70,7 +73,7 @@ fn lax_numbers(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
     numbers(json).filter(|number| serde_json::from_slice::<Int>(&json[number.clone()]).is_err())
 }
 
-pub(crate) fn numbers(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
+fn numbers(json: &[u8]) -> impl Iterator<Item = Range<usize>> {
     tokens(json).filter_map(|token| match token {
         Token::Number(number) => Some(number),
         _ => None,
@@ -96,12 +99,8 @@ fn replaced(
 
 /// Each with what may stand in for it.
 fn hazards(json: &[u8]) -> impl Iterator<Item = (Range<usize>, &'static [u8])> {
-    let lengths = RESERVED_KEY.len() + 2..=RESERVED_KEY.len() * LONGEST_ESCAPE + 2;
     tokens(json).filter_map(move |token| match token {
-        Token::Key(key) if lengths.contains(&key.len()) => {
-            let name: String = serde_json::from_slice(&json[key.clone()]).ok()?;
-            (name == RESERVED_KEY).then_some((key, STAND_IN))
-        }
+        Token::Key(key) => is_reserved(&json[key.clone()]).then_some((key, STAND_IN)),
         Token::Number(number) => {
             let value: f64 = str::from_utf8(&json[number.clone()]).ok()?.parse().ok()?;
             value.is_infinite().then_some((number, b"null"))
@@ -110,8 +109,68 @@ fn hazards(json: &[u8]) -> impl Iterator<Item = (Range<usize>, &'static [u8])> {
     })
 }
 
+fn is_reserved(key: &[u8]) -> bool {
+    (RESERVED_KEY.len() + 2..=RESERVED_KEY.len() * LONGEST_ESCAPE + 2).contains(&key.len())
+        && serde_json::from_slice::<String>(key).is_ok_and(|name| name == RESERVED_KEY)
+}
+
+/// The nearest thing to valid JSON that `serde_json` can parse whole. It is only for reading: what is
+/// stored, signed or passed on stays as it was written.
+pub(super) fn readable(json: &[u8]) -> Cow<'_, [u8]> {
+    let (mut parts, mut depth, mut too_deep_from) = (Vec::<(_, &[u8])>::new(), 0_usize, 0);
+    for token in tokens(json) {
+        match token {
+            Token::Open(at) => {
+                depth += 1;
+                if depth == READABLE_NESTING + 1 {
+                    too_deep_from = at;
+                }
+            }
+            Token::Close(at) => {
+                depth = depth.saturating_sub(1);
+                if depth == READABLE_NESTING {
+                    parts.push((too_deep_from..at + 1, b"null"));
+                }
+            }
+            _ if depth > READABLE_NESTING => {}
+            Token::Key(key) if is_reserved(&json[key.clone()]) => parts.push((key, STAND_IN)),
+            Token::Key(text) | Token::Text(text) => {
+                parts.extend(lone_surrogates(json, text).map(|half| (half, &br"\ufffd"[..])));
+            }
+            Token::Number(number) => {
+                if serde_json::from_slice::<f64>(&json[number.clone()]).is_err() {
+                    let is_negative = json[number.start] == b'-';
+                    parts.push((number, if is_negative { b"-1e308" } else { b"1e308" }));
+                }
+            }
+        }
+    }
+    replaced(json, parts.into_iter())
+}
+
+/// The escapes in a string that are half of a surrogate pair. JavaScript writes one for an emoji that
+/// was cut in two.
+fn lone_surrogates(json: &[u8], text: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    let unit = |at: usize| {
+        let digits = json.get(at..at + LONGEST_ESCAPE)?.strip_prefix(br"\u")?;
+        u16::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()
+    };
+    let mut next = text.start;
+    std::iter::from_fn(move || {
+        loop {
+            let at = next + memchr::memchr(b'\\', json.get(next..text.end)?)?;
+            next = at + 2;
+            match (unit(at), unit(at + LONGEST_ESCAPE)) {
+                (Some(0xd800..=0xdbff), Some(0xdc00..=0xdfff)) => next += LONGEST_ESCAPE,
+                (Some(0xd800..=0xdfff), _) => return Some(at..at + LONGEST_ESCAPE),
+                _ => {}
+            }
+        }
+    })
+}
+
 /// The length of the string that `json` starts with, with its quotes. `None` if it does not end.
-pub(crate) fn string_bytes(json: &[u8]) -> Option<usize> {
+pub fn string_bytes(json: &[u8]) -> Option<usize> {
     let mut at = 1;
     loop {
         at += memchr::memchr2(b'"', b'\\', json.get(at..)?)?;
@@ -129,13 +188,12 @@ fn tokens(json: &[u8]) -> impl Iterator<Item = Token> {
             let start = next;
             next += 1;
             match json.get(start)? {
-                b'{' | b'[' => return Some(Token::Open),
-                b'}' | b']' => return Some(Token::Close),
+                b'{' | b'[' => return Some(Token::Open(start)),
+                b'}' | b']' => return Some(Token::Close(start)),
                 b'"' => {
                     next = start + string_bytes(&json[start..])?;
-                    if json[next..].trim_ascii_start().starts_with(b":") {
-                        return Some(Token::Key(start..next));
-                    }
+                    let is_key = json[next..].trim_ascii_start().starts_with(b":");
+                    return Some(if is_key { Token::Key } else { Token::Text }(start..next));
                 }
                 b'-' | b'0'..=b'9' => {
                     let is_part = |byte: &&u8| byte.is_ascii_digit() || b"+-.eE".contains(byte);
