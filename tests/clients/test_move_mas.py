@@ -25,7 +25,7 @@ from cryptography.hazmat.primitives.kdf.argon2 import Argon2id
 
 from old_server import Synapse
 from rigs.synapse import Authority
-from servers import PASSWORD, User
+from servers import PASSWORD, Gateway, User, eventually
 from sign_on import App, Site, fetch
 
 TABLES = {
@@ -34,6 +34,9 @@ TABLES = {
     "user_passwords": "user_password_id uuid, user_id uuid, hashed_password text, version int",
     "user_emails": "user_email_id uuid, user_id uuid, email text",
     "user_unsupported_third_party_ids": "user_id uuid",
+    "user_registration_tokens": "user_registration_token_id uuid, token text,"
+    "revoked_at timestamptz",
+    "queue_jobs": "queue_job_id uuid, queue_name text, payload jsonb",
     "personal_sessions": "revoked_at timestamptz",
     "compat_sessions": "compat_session_id uuid, user_id uuid, device_id text,"
     "finished_at timestamptz",
@@ -144,6 +147,11 @@ def token(kind: str) -> str:
     return f"{kind}_{secrets.token_hex(15)}_{secrets.token_hex(3)}"
 
 
+def ulid(own: str) -> str:
+    digits = (uuid.UUID(own).int >> shift & 31 for shift in range(125, -1, -5))
+    return "".join("0123456789ABCDEFGHJKMNPQRSTVWXYZ"[it] for it in digits)
+
+
 def hashes() -> list[str]:
     """Of one password, by each of the schemes in `scene`'s configuration."""
     plain, salt = THEIRS.encode(), os.urandom(16)
@@ -171,12 +179,21 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
             [home.register("u") for _ in range(6)],
         )
         ann, room = users[0], users[0].create_room(encrypted=False)
-        devices = ["OLD", "COMPAT", "ENDED", "APP", "LEAVER", "GONE", "SECRET"]
+        devices = ["OLD", "COMPAT", "ENDED", "APP", "LEAVER", "GONE", "SECRET", "ONCE"]
         login = {"type": "m.login.password", "user": ann.id, "password": PASSWORD}
         old = {it: home.call("POST", "/login", login | {"device_id": it}) for it in devices}
+        for device in "COMPAT", "ENDED", "GONE":
+            names = dict.fromkeys(["app_id", "app_display_name", "device_display_name"], "x")
+            pusher = {"kind": "http", "data": {"url": Gateway.URL}, "pushkey": device, "lang": "en"}
+            User(home, ann.id, old[device]["access_token"]).call(
+                "POST", "/pushers/set", pusher | names
+            )
+        joined = users[5].create_room(encrypted=False)
+        ann.call("POST", f"/join/{joined}", {})
         home.shut_down()
         # What Synapse knew before it was given the service.
-        home.sql("UPDATE users SET admin = 1")
+        home.sql("UPDATE users SET admin = 1, locked = TRUE")
+        home.sql("INSERT INTO registration_tokens VALUES ('stale', NULL, 0, 0, NULL)")
         home.sql("INSERT INTO user_threepids VALUES (%s, 'email', 'stale@a.test', 1, 1)", ann.id)
         home.sql("INSERT INTO user_external_ids VALUES ('oidc', '1:stale', %s)", ann.id)
 
@@ -208,7 +225,12 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
             "COMPAT": mas.compat(ids[0], "COMPAT"),
             "ENDED": mas.compat(ids[0], "ENDED", old["ENDED"]["access_token"], finished_at=NOW),
             "SECRET": mas.oauth(ids[0], "SECRET", "client_secret_basic"),
-        } | {it: mas.oauth(ids[0], it) for it in ["APP", "LEAVER", "GONE"]}
+        } | {it: mas.oauth(ids[0], it) for it in ["APP", "LEAVER", "GONE", "ONCE"]}
+        mas.sql(
+            "UPDATE oauth2_clients c SET grant_type_refresh_token = FALSE FROM oauth2_sessions s"
+            " WHERE s.oauth2_client_id = c.oauth2_client_id AND s.scope_list::text ~ 'ONCE'"
+        )
+        mas.add("user_registration_tokens", token="welcome")
 
         (folder / "pepper").write_bytes(PEPPER)
         schemes = [{"secret": "old"}, {}, {"secret_file": "pepper"}, {"secret": "more"}]
@@ -230,6 +252,8 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
         mas.sql("UPDATE upstream_oauth_providers SET disabled_at = now() WHERE issuer ~ 'other'")
         mas.sql("UPDATE users SET locked_at = now() WHERE user_id = %s", ids[4])
         mas.sql("UPDATE users SET deactivated_at = now() WHERE user_id = %s", ids[5])
+        job = json.dumps({"user_id": ulid(ids[5]), "hs_erase": True})
+        mas.add("queue_jobs", queue_name="deactivate-user", payload=job)
         mas.sql("UPDATE oauth2_sessions SET finished_at = now() WHERE scope_list::text ~ 'GONE'")
         with closing(psycopg2.connect(**mas.arguments)):
             assert "Stop the service" in copy("--mas-config", config, "--last")[1]
@@ -237,7 +261,22 @@ def scene(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]
         assert code == 0 and f"{ann.id} could ask to be an admin" in report, report
         assert "@unprovisioned:home.test is left behind" in report, report
         site.workers[0].kill()
-        yield SimpleNamespace(site=site, users=users, room=room, tokens=tokens)
+        yield SimpleNamespace(
+            site=site, users=users, room=room, tokens=tokens, joined=joined, report=report
+        )
+
+
+def test_what_the_service_has_ended_is_ended_here(scene: SimpleNamespace) -> None:
+    site, closed = scene.site, scene.users[5].id
+    ann = User(site, scene.users[0].id, scene.tokens["OLD"]["access_token"])
+    devices = {it["device_id"] for it in ann.call("GET", "/devices")["devices"]}
+    assert "COMPAT" in devices and not devices & {"ENDED", "GONE"}
+    assert [it["pushkey"] for it in ann.call("GET", "/pushers")["pushers"]] == ["COMPAT"]
+    eventually("the closed account has left", lambda: closed not in ann.members(scene.joined))
+    admin = lambda *words: asyncio.run(site.nodes[0].cluster.must("accounts", *words))
+    assert f"{closed}\terased" in admin("list")
+    assert admin("registration-tokens") == ""
+    assert "1 registration tokens of the service" in scene.report
 
 
 def test_passwords_addresses_and_links_are_the_services(scene: SimpleNamespace) -> None:
@@ -288,7 +327,7 @@ def test_oauth_sessions_go_on_under_the_apps_old_id(scene: SimpleNamespace) -> N
     )
     spent, unanswered, newest = tokens["APP"]
     assert [site.whoami(it)["status"] for it in tokens["APP"]] == [401, 401, 200]
-    for refused in spent, tokens["GONE"][2], tokens["SECRET"][2], tokens["OLD"]:
+    for refused in spent, tokens["GONE"][2], tokens["SECRET"][2], tokens["ONCE"][2], tokens["OLD"]:
         assert refresh(refused)["error"] == "invalid_grant"
     assert site.whoami(tokens["GONE"][2])["status"] == 401
     assert site.whoami(refresh(refresh(unanswered)))["device_id"] == "APP"

@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use halyard_http::moved_tokens;
 use halyard_model::{AccessToken, Json, Session, now_ms};
 use halyard_protocol::{
-    accounts::{AccountStatus, LoadAccounts, Profile},
+    accounts::{AccountStatus, DeactivateAsOperator, LoadAccounts, Profile},
     moving::{AccountPart, Notes},
 };
 use itertools::Itertools;
@@ -68,6 +68,8 @@ struct Account<'a> {
     refused: HashSet<String>,
     /// Neither deactivated nor a guest's.
     may_have_devices: bool,
+    /// It is [unfinished](Unfinished).
+    is_closing: bool,
     is_erased: bool,
     /// Each with its number of one-time keys.
     devices: HashMap<OwnedDeviceId, usize>,
@@ -76,6 +78,15 @@ struct Account<'a> {
 /// The accounts that the cluster has taken, each with whether anyone can log in to it. Any other name may
 /// be somebody else's here.
 type Taken = HashMap<OwnedUserId, bool>;
+
+/// What Matrix Authentication Service has ended, and Synapse still has.
+#[derive(Default)]
+pub struct Unfinished {
+    /// They come locked and empty, and are deactivated as the move ends, since they must leave their rooms.
+    accounts: Vec<OwnedUserId>,
+    /// They do not come.
+    pub devices: HashSet<(OwnedUserId, OwnedDeviceId)>,
+}
 
 struct Batch<'a> {
     pass: &'a Pass,
@@ -116,6 +127,16 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     Ok(())
 }
 
+pub async fn close_unfinished(pass: &Pass) -> Result<()> {
+    let users = std::mem::take(&mut pass.unfinished.lock().accounts);
+    let Some(mas) = pass.mas.as_ref().filter(|_| !users.is_empty()) else { return Ok(()) };
+    let erased = mas.to_be_erased().await?;
+    for user in users {
+        pass.target.write(DeactivateAsOperator { erases: erased.contains(&user), user }).await?;
+    }
+    Ok(())
+}
+
 async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, taken: Arc<Mutex<Taken>>) -> Result<()> {
     let mut batch = Batch::read(&pass, &users).await?;
     let signatures = batch.signatures().await?;
@@ -135,6 +156,9 @@ async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, taken: Arc<Mutex<Taken>
             taken
                 .lock()
                 .extend(sent.is_ok().then(|| (account.user.clone(), account.may_have_devices)));
+            if sent.is_ok() && account.is_closing {
+                pass.unfinished.lock().accounts.push(account.user.clone());
+            }
             unless_refused(pass, &account.user, sent)
         }
     });
@@ -186,8 +210,8 @@ impl<'a> Batch<'a> {
             rows.push((user, None, gone, no, no, no, no, None, no, None, None, None, None, None));
         }
         let mut standings = match &pass.mas {
-            Some(mas) => Some(mas.standings(names).await?),
-            None => None,
+            Some(mas) => mas.standings(names).await?,
+            None => HashMap::new(),
         };
         for row in rows {
             let (
@@ -206,25 +230,27 @@ impl<'a> Batch<'a> {
                 keys,
                 bytes,
             ) = row;
-            let standing = standings.as_mut().map(|all| all.remove(&user).unwrap_or_default());
-            let is_closed = is_closed || standing.as_ref().is_some_and(|it| it.is_closed);
-            let is_barred = is_barred || standing.as_ref().is_some_and(|it| it.is_locked);
-            let is_admin = is_admin && standing.is_none();
+            let standing = standings.remove(&user);
+            let is_closing = !is_closed && standing.as_ref().is_some_and(|it| it.is_closed);
             let has_expired =
                 pass.settings.accounts_expire && expiry.is_some_and(|it| it < now_ms());
+            let is_barred = standing.as_ref().map_or(is_barred || has_expired, |it| it.is_locked);
+            let is_admin = is_admin && pass.mas.is_none();
             let status = match is_closed {
                 true if is_erased => AccountStatus::Erased,
                 true => AccountStatus::Deactivated,
-                false if is_barred || has_expired => AccountStatus::Locked,
+                false if is_barred || is_closing => AccountStatus::Locked,
                 false => AccountStatus::Active,
             };
-            let may_have_devices = !is_closed && !is_guest;
+            let may_have_devices = !is_closed && !is_closing && !is_guest;
             let hash = hash.filter(|hash| may_have_devices && !hash.is_empty());
             let password_hash = hash.zip(pass.settings.pepper.as_ref()).map(|(hash, pepper)| {
                 if pepper.is_empty() { hash } else { format!("{hash} {pepper}") }
             });
-            let password_hash =
-                standing.map_or(password_hash, |it| it.password_hash.filter(|_| may_have_devices));
+            let password_hash = match pass.mas {
+                Some(_) => standing.and_then(|it| it.password_hash).filter(|_| may_have_devices),
+                None => password_hash,
+            };
             let mut account = Account {
                 notes: notes.remove(user.as_str()).unwrap_or_default(),
                 steps: pass.target.steps_for(&user),
@@ -232,6 +258,7 @@ impl<'a> Batch<'a> {
                 unsent: Vec::new(),
                 refused: HashSet::new(),
                 may_have_devices,
+                is_closing,
                 is_erased: status == AccountStatus::Erased,
                 devices: HashMap::new(),
             };
@@ -253,7 +280,11 @@ impl<'a> Batch<'a> {
             if pass.settings.bots.contains(&user) && !account.notes.contains_key(BOT) {
                 account.note(BOT.into(), Some(1));
             }
-            if status == AccountStatus::Locked {
+            if is_closing {
+                pass.report.changed(format!(
+                    "{user} is closed only at the service, and leaves their rooms as the move ends"
+                ));
+            } else if status == AccountStatus::Locked {
                 pass.report.changed(format!("{user} is under a sanction, and comes locked"));
             }
             accounts.insert(user, account);
@@ -300,14 +331,25 @@ impl<'a> Batch<'a> {
     async fn add_devices(&mut self, signatures: &keys::Signatures) -> Result<()> {
         type Row = (OwnedUserId, OwnedDeviceId, Option<String>, Option<u64>, Option<Value>);
         let (tokens, mut refresh_tokens) = (self.tokens().await?, self.refresh_tokens().await?);
+        let logged_out = match &self.pass.mas {
+            Some(mas) => mas.logged_out(&self.names).await?,
+            None => HashSet::new(),
+        };
         for (user, device, display_name, seen, keys) in
             self.pass.database.rows::<Row>(DEVICES, &self.users).await?
         {
+            let own = (user.clone(), device.clone());
+            if logged_out.contains(&own) || self.accounts.get(&user).is_some_and(|it| it.is_closing)
+            {
+                self.pass.report.left_behind("devices that were logged out at the service", 1);
+                self.pass.unfinished.lock().devices.insert(own);
+                continue;
+            }
             let Some(account) = self.accounts.get_mut(&user).filter(|it| it.may_have_devices)
             else {
                 continue;
             };
-            let refreshes = refresh_tokens.remove(&(user.clone(), device.clone()));
+            let refreshes = refresh_tokens.remove(&own);
             let refreshes =
                 refreshes.map(|it| AccountPart::LimitedRefreshTokens(device.clone(), it));
             let part = AccountPart::Device {

@@ -12,7 +12,7 @@ use halyard_protocol::{
     accounts::{DeleteAlias, DeleteRegistrationToken},
     email::{AddressId, RemoveAddress},
     files::FileKey,
-    moving::{SetSpelling, Unlink, Unmark},
+    moving::{SHELF, SetSpelling, Unlink, Unmark},
     purging::SetBlock,
     push::{PusherId, SetPusher},
     sign_on::ExternalId,
@@ -26,8 +26,6 @@ use crate::{
     target::{Target, digest, unless_refused},
 };
 
-/// Starts the name of each owner of these notes.
-const SHELF: &str = "moved entries ";
 const SHELVES: i64 = 256;
 const NOTES_A_STEP: usize = 128;
 const AT_ONCE: usize = 512;

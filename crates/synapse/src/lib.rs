@@ -73,6 +73,8 @@ struct Pass {
     ending: rooms::Ending,
     /// Gathered from the accounts in a last pass, which links each to its user.
     nameless_tokens: parking_lot::Mutex<Vec<(ruma::OwnedUserId, String)>>,
+    /// Also gathered from the accounts.
+    unfinished: parking_lot::Mutex<accounts::Unfinished>,
 }
 
 /// Reads all that a move would, and writes nothing.
@@ -125,6 +127,7 @@ pub async fn import(
             rooms::end(&pass).await?;
         }
         if may_end() {
+            accounts::close_unfinished(&pass).await?;
             accounts::sign_on::note_bridges(&pass).await?;
             servers::ask_again(&pass).await?;
             whole.note(HAS_ENDED, Some(1)).await?;
@@ -159,6 +162,7 @@ impl Pass {
             is_last,
             ending: Default::default(),
             nameless_tokens: Default::default(),
+            unfinished: Default::default(),
         }))
     }
 

@@ -6,6 +6,7 @@
 mod providers;
 mod sessions;
 pub mod settings;
+mod unfinished;
 
 use std::{
     collections::{HashMap, HashSet},
@@ -38,7 +39,8 @@ const ADDRESSES: &str =
     "SELECT u.username, e.email, CAST(extract(epoch FROM e.created_at) * 1000 AS BIGINT)
     FROM user_emails e JOIN users u USING (user_id) WHERE u.deactivated_at IS NULL";
 
-const LEFT_BEHIND: [(&str, &str); 2] = [
+const LEFT_BEHIND: [(&str, &str); 3] = [
+    ("registration tokens of the service", "user_registration_tokens WHERE revoked_at IS NULL"),
     ("personal access tokens", "personal_sessions WHERE revoked_at IS NULL"),
     ("phone numbers", "user_unsupported_third_party_ids"),
 ];
@@ -63,7 +65,6 @@ pub struct Service {
 }
 
 /// What the service has on one account.
-#[derive(Default)]
 pub struct Standing {
     pub password_hash: Option<String>,
     pub is_locked: bool,

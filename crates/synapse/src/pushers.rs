@@ -26,7 +26,8 @@ type Row = (OwnedUserId, OwnedDeviceId, String, String, u64, Value, Text, Text, 
 
 pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     let all = pass.database.number("SELECT count(*) FROM pushers", &[]).await? as usize;
-    let rows: Vec<Row> = pass.database.rows(PUSHERS, &[]).await?;
+    let mut rows: Vec<Row> = pass.database.rows(PUSHERS, &[]).await?;
+    rows.retain(|row| !pass.unfinished.lock().devices.contains(&(row.0.clone(), row.1.clone())));
     pass.report.brought("pushers", rows.len());
     let others = all.saturating_sub(rows.len());
     pass.report.left_behind("pushers that send email, are switched off or have no device", others);

@@ -26,6 +26,9 @@ use crate::{
 /// That of a move's notes. Those of an earlier one lack what must be taken back.
 pub const FORMAT: Format = Format(6);
 
+/// Starts the name of each owner whose notes list what ordinary commands have written.
+pub const SHELF: &str = "moved entries ";
+
 pub type Notes = BTreeMap<String, i64>;
 
 /// Notes that a room leaves by itself: how many events it has got, how many of those are

@@ -1,11 +1,11 @@
 //! Keeps the steps of a [move](halyard_protocol::moving) in order, and their notes.
 
-use std::ops::Bound;
+use std::{io, ops::Bound};
 
 use halyard_model::{Error, Result};
-use halyard_protocol::moving::{ListMoved, Move, ReadNotes, Step};
+use halyard_protocol::moving::{ListMoved, Move, ReadNotes, SHELF, Step};
 
-use crate::{Builder, Rows, Table, TableNo, Txn};
+use crate::{Builder, Rows, Table, TableNo, Txn, amending::Later};
 
 /// Each owner's newest pass, and how many of its steps have been taken.
 const TAKEN: Table<(String,), (u64, u64)> = Table::new(TableNo::MoveSteps);
@@ -53,6 +53,26 @@ impl Builder {
 impl Rows {
     pub fn note_of(&self, owner: &str, name: &str) -> Option<i64> {
         NOTES.get(self, (owner, name))
+    }
+}
+
+impl Later<'_> {
+    /// A restore copies the access that later passes have brought. The next pass takes back only what
+    /// is noted, so the notes must come too. An account that is new gets them as it is made.
+    pub(crate) fn amend_moves(&self) -> io::Result<()> {
+        for row in TAKEN.scan(self, ()).filter(|_| !self.is_held()) {
+            let owner = &row.key.0;
+            if owner.starts_with('@') || owner.starts_with(SHELF) {
+                self.amend("notes of the move from Synapse", owner, |txn| {
+                    let taken = TAKEN.get(txn, (owner,));
+                    if taken != Some(row.value) && (taken.is_some() || owner.starts_with(SHELF)) {
+                        txn.let_move_go_on(self);
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(())
     }
 }
 

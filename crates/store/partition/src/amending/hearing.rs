@@ -138,6 +138,7 @@ impl Restoring {
         let parting = Parting::of([&self.original, &rows], parted_by, is_heir);
         let later = Later { rows, restoring: self, parting, role, is_of_both, report };
         later.amend_plain_tables()?;
+        later.amend_moves()?;
         Ok(later)
     }
 
