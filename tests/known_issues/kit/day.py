@@ -23,8 +23,8 @@ Reply = tuple[int, Any]
 
 
 class Site:
-    def __init__(self, urls: list[str], mail: str) -> None:
-        self.urls, self.mail = urls, mail
+    def __init__(self, cluster: Cluster, mail: str) -> None:
+        self.cluster, self.urls, self.mail = cluster, cluster.urls, mail
 
     def call(self, method: str, path: str, body: Any = None, token: str | None = None, url: str | None = None) -> Reply:
         headers = {"Authorization": f"Bearer {token}"} if token else {}
@@ -127,7 +127,7 @@ def site(nodes: int) -> Iterator[Site]:
         cluster.start()
         for node in cluster.nodes.values():
             node.process.wait_until(node.is_healthy)
-        yield Site(cluster.urls, web.url)
+        yield Site(cluster, web.url)
 
 
 def run(main: Callable[[Site], list[str]], nodes: int = 1) -> None:

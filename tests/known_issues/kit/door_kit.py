@@ -28,8 +28,8 @@ async def node(ldap: bool = False, clock: bool = False) -> AsyncIterator[tuple[S
             if ldap:
                 site.ldap, config = f"ldap://{next_address()}", site.folder / "slapd.conf"
                 lines = [f"include /etc/ldap/schema/{it}.schema" for it in ("core", "cosine", "inetorgperson")]
-                lines += ["moduleload back_mdb", "database mdb", f"suffix {BASE}", f"directory {site.folder}"]
-                config.write_text("\n".join(lines + [f"rootdn {ROOT}", "rootpw root", ""]))
+                lines += ["moduleload back_mdb", "moduleload ppolicy", "database mdb", f"suffix {BASE}", f"directory {site.folder}"]
+                config.write_text("\n".join(lines + [f"rootdn {ROOT}", "rootpw root", "overlay ppolicy", ""]))
                 program = shutil.which("slapd", path=os.environ["PATH"] + ":/usr/sbin")
                 slapd = subprocess.Popen([program, "-d", "0", "-f", config, "-h", site.ldap])
                 text += f'[sign_on.ldap]\nurl = "{site.ldap}"\nbase = "{BASE}"\n'

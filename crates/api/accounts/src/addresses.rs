@@ -47,6 +47,16 @@ pub async fn holder(
     cluster: &Cluster,
     address: &Address,
 ) -> Result<Option<(OwnedUserId, ListedAddress)>> {
+    match (holder_as_spelt(cluster, address).await?, address.in_unicode()) {
+        (None, Some(earlier)) => holder_as_spelt(cluster, &earlier).await,
+        (found, _) => Ok(found),
+    }
+}
+
+async fn holder_as_spelt(
+    cluster: &Cluster,
+    address: &Address,
+) -> Result<Option<(OwnedUserId, ListedAddress)>> {
     let log = cluster.frontier().await?;
     let holder = cluster.read(&log, ReadHolder { id: address.id() }).await?;
     let Some(Holder { user, listing }) = holder else { return Ok(None) };
@@ -62,6 +72,11 @@ pub async fn add(
     address: Address,
 ) -> Result<()> {
     require_format(cluster)?;
+    if let Some(earlier) = address.in_unicode()
+        && let Some((holder, _)) = holder_as_spelt(cluster, &earlier).await?
+    {
+        return if holder == user { Ok(()) } else { Err(in_use(&address)) };
+    }
     let (listing, ts) = (Listing(rand::random()), now_ms());
     let listed =
         ListedAddress { address: address.clone(), listing, added_ts: ts, validated_ts: ts };
@@ -79,6 +94,11 @@ pub fn in_use(address: &Address) -> Error {
 
 /// It succeeds also if the account does not have it.
 pub async fn remove(cluster: &Cluster, user: &UserId, address: &Address) -> Result<()> {
+    for held in of(cluster, user).await? {
+        if held.address != *address && held.address.current().id() == address.id() {
+            cluster.write(RemoveAddress { user: user.into(), id: held.address.id() }).await?;
+        }
+    }
     cluster.write(RemoveAddress { user: user.into(), id: address.id() }).await
 }
 

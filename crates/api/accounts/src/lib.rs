@@ -5,6 +5,7 @@
 //! the account's partition.
 
 mod account_data;
+mod address_logins;
 pub mod addresses;
 pub mod admin;
 mod aliases;

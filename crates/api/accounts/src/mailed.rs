@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 
 use halyard_http::Services;
-use halyard_model::{Epoch, Error, Result, now_ms};
+use halyard_model::{Era, Error, Frontier, Position, Result, now_ms};
 use halyard_protocol::{
     accounts::{CheckedPassword, Devices, ReadCredentials, SetPassword},
     email::{Address, Listing, spent_link},
@@ -26,8 +26,8 @@ pub const LIFETIME_MS: u64 = 60 * 60_000;
 pub struct Grant {
     pub leave: Leave,
     expires_ts: u64,
-    /// A restore may bring back the password that this has replaced, and begins a new epoch.
-    epoch: Epoch,
+    /// A loss of history may bring back the password that this has replaced.
+    whole_since: Era,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,12 +49,24 @@ pub struct Reset {
 
 impl Grant {
     pub fn new(services: &Services, leave: Leave) -> Self {
-        Self { leave, expires_ts: now_ms() + LIFETIME_MS, epoch: services.feed.current().epoch }
+        Self {
+            leave,
+            expires_ts: now_ms() + LIFETIME_MS,
+            whole_since: whole_since(&services.feed.current()),
+        }
     }
 
-    pub fn check_age(&self, services: &Services) -> Result<()> {
-        let is_live = now_ms() < self.expires_ts && self.epoch == services.feed.current().epoch;
+    pub fn check_age(&self, log: &Frontier) -> Result<()> {
+        let is_live = now_ms() < self.expires_ts && self.whole_since == whole_since(log);
         is_live.then_some(()).ok_or_else(spent_link)
+    }
+}
+
+/// It changes with each restore, forced recovery and return to a copy.
+fn whole_since(log: &Frontier) -> Era {
+    match log.may_have_lost_after(Position(0)) {
+        true => log.era_at(log.whole_since),
+        false => Era(log.epoch.0),
     }
 }
 
@@ -74,7 +86,9 @@ impl Validation {
     /// `None` until the link has been confirmed.
     pub async fn leave(self, services: &Services) -> Result<Option<Leave>> {
         Ok(match Topic::Mail(self.0).decision(services).await? {
-            Some(Decision::Mailed(it)) if it.check_age(services).is_ok() => Some(it.leave),
+            Some(Decision::Mailed(it)) if it.check_age(&services.feed.current()).is_ok() => {
+                Some(it.leave)
+            }
             _ => None,
         })
     }
@@ -93,7 +107,10 @@ impl Reset {
         let credentials = services.read(ReadCredentials { user: user.clone() }).await?;
         Ok(credentials.and_then(|it| it.password_hash).map(|hash| {
             let replaces = services.brief_seal().digest(&hash);
-            (listed.address, Self { user, listing: listed.listing, replaces, salt: rand::random() })
+            (
+                listed.address.current(),
+                Self { user, listing: listed.listing, replaces, salt: rand::random() },
+            )
         }))
     }
 

@@ -86,10 +86,10 @@ impl RefreshToken {
 
     fn own(&self) -> Result<AccessToken> {
         let own = AccessToken::parse(&self.token)?;
-        let is_genuine = !AccessToken::is_rooted(&self.token)
-            || self.root.get().is_some_and(|root| {
-                AccessToken::rooted_in(&self.token, *root).as_ref() == Ok(&self.token)
-            });
+        let is_genuine = match self.root.get() {
+            Some(root) => AccessToken::rooted_in(&self.token, *root).as_ref() == Ok(&self.token),
+            None => AccessToken::predates_roots(&self.token),
+        };
         is_genuine.then_some(own).ok_or_else(AccessToken::unknown)
     }
 

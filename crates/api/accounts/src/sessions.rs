@@ -1,6 +1,6 @@
 //! Logging in and out.
 
-use std::{net::IpAddr, time::Duration};
+use std::net::IpAddr;
 
 use halyard_http::{
     ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Open, Routes, Services, WithToken,
@@ -28,18 +28,14 @@ use ruma::{
     serde::JsonObject,
 };
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    addresses,
+    address_logins, addresses,
     devices::check_name,
     external, passwords,
     proofs::{Proof, Ticket},
     refreshing::{ClientTag, Tokens},
 };
-
-/// Longer than the check of any password, so that its time does not show whether an address has an account.
-const ADDRESS_REFUSED_AFTER: Duration = Duration::from_millis(1500);
 
 pub fn routes() -> Routes {
     Routes::new().ruma(get_login_types).ruma(log_in).ruma(log_out).ruma(log_out_all).ruma(whoami)
@@ -197,7 +193,7 @@ pub async fn prove_by_password(
 ) -> Result<Proof> {
     services.login_limiter.check_address(from)?;
     let proof = match as_address(name) {
-        Some(address) => prove_by_address(services, from, &address, password).await?,
+        Some(address) => Some(address_logins::prove(services, from, &address, password).await?),
         None => prove_by_name(services, from, name, password).await?,
     };
     let proof = proof.ok_or_else(|| Error::forbidden("The user name or password is wrong"))?;
@@ -215,25 +211,6 @@ async fn prove_by_name(
     let Some(user) = named_user(services, name).await? else { return Ok(None) };
     services.check_login(&user, from).await?;
     Ok(check_password(services, &user, password).await?.map(|checked| Proof { user, checked }))
-}
-
-/// An address has its own allowance of guesses. The account's would show whose it is.
-async fn prove_by_address(
-    services: &Services,
-    from: IpAddr,
-    address: &Address,
-    password: &str,
-) -> Result<Option<Proof>> {
-    let refused_at = Instant::now() + ADDRESS_REFUSED_AFTER;
-    let digest = services.brief_seal().digest(address.id().as_ref());
-    let nobody = UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id");
-    services.guess_limiter.check_login(&nobody, from)?;
-    let user = addresses::holder(&services.cluster, address).await?.map_or(nobody, |it| it.0);
-    let checked = check_password(services, &user, password).await?;
-    if checked.is_none() {
-        sleep_until(refused_at).await;
-    }
-    Ok(checked.map(|checked| Proof { user, checked }))
 }
 
 async fn get_login_types(

@@ -76,9 +76,9 @@ pub struct Link {
 impl Link {
     const PURPOSE: &str = "mailed link";
 
-    pub fn open(services: &Services, text: &str) -> Result<Self> {
+    pub async fn open(services: &Services, text: &str) -> Result<Self> {
         let link: Self = services.brief_seal().open(Self::PURPOSE, text).ok_or_else(spent_link)?;
-        link.grant.check_age(services).map(|()| link)
+        link.grant.check_age(&*services.feed.fresh().await?).map(|()| link)
     }
 }
 

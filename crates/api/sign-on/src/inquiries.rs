@@ -37,13 +37,22 @@ type Accounts = Vec<(OwnedUserId, Option<Backing>)>;
 enum Asked {
     Directory,
     Provider(Arc<Provider>, TaskTracker),
+    /// Ends the logins that brought no way to ask. A backing does not name its provider, so this runs
+    /// only if every provider now requires one.
+    Nobody,
 }
 
 /// A node that stops waits for `unfinished`, and no token is spent once that is closed.
 pub fn keep_asking(ctx: &Ctx, site: Option<&Site>, unfinished: &TaskTracker) {
     let providers = site.into_iter().flat_map(|it| it.providers.clone());
+    let is_strict = site.is_some_and(|it| {
+        !it.providers.is_empty() && it.providers.iter().all(|it| it.needs_offline())
+    });
     let providers = providers.map(|it| Asked::Provider(it, unfinished.clone()));
-    for asked in providers.chain(ctx.sign_on.directory.as_ref().map(|_| Asked::Directory)) {
+    for asked in providers
+        .chain(is_strict.then_some(Asked::Nobody))
+        .chain(ctx.sign_on.directory.as_ref().map(|_| Asked::Directory))
+    {
         let (network, ctx) = (ctx.cluster.network(), ctx.clone());
         network.spawn(
             async move { in_shifts(ctx.cluster.clone(), DUTY, |_| asked.round(&ctx)).await },
@@ -75,6 +84,7 @@ impl Asked {
                     ask_directory(ctx, directory, page.accounts).await
                 }
                 (Self::Directory, None) => Ok(()),
+                (Self::Nobody, _) => end_unchecked(ctx, page.accounts).await,
             });
             next = page.next.map(Some);
             if next.is_some() {
@@ -97,6 +107,15 @@ async fn swap(
         tracing::info!(%user, "logging a user out, because their provider or directory no longer knows them");
     }
     Ok(is_done)
+}
+
+async fn end_unchecked(services: &Services, accounts: Accounts) -> Result<()> {
+    for (user, backing) in accounts {
+        if let Some(backing) = backing.filter(|it| it.inquiry == Inquiry::Impossible) {
+            swap(services, &user, Some(&backing), None).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn ask_directory(

@@ -22,6 +22,21 @@ const CONNECTIONS_MAX: usize = 32;
 /// A wrong password, and how some directories refuse an entry that is locked or disabled.
 const REFUSALS: [u32; 3] = [49, 19, 53];
 
+/// Each attribute by which a directory says that an operator has disabled an entry, with the test of its
+/// value. A lockout after wrong passwords is not among them, since anyone can cause that.
+const DISABLED: [(&str, IsSet); 4] = [
+    // OpenLDAP's password policy.
+    ("pwdAccountLockedTime", |it| it == "000001010000Z"),
+    // Active Directory and Samba.
+    ("userAccountControl", |it| it.parse::<u64>().is_ok_and(|flags| flags & 2 != 0)),
+    // 389 Directory Server and FreeIPA.
+    ("nsAccountLock", |it| it.eq_ignore_ascii_case("true")),
+    // OpenDJ.
+    ("ds-pwp-account-disabled", |it| it.eq_ignore_ascii_case("true")),
+];
+
+type IsSet = fn(&str) -> bool;
+
 pub struct Ldap {
     settings: settings::Ldap,
     url: Url,
@@ -42,7 +57,7 @@ impl Ldap {
         })
     }
 
-    /// The entries of these names that pass the filter, and the connection.
+    /// The entries of these names that pass the filter and are not disabled, and the connection.
     async fn search(&self, names: &[&str]) -> anyhow::Result<(Vec<SearchEntry>, ldap3::Ldap)> {
         let settings::Ldap {
             base,
@@ -67,17 +82,13 @@ impl Ldap {
             [one] => format!("(&{filter}{one})"),
             several => format!("(&{filter}(|{}))", several.concat()),
         };
-        let found = ldap
-            .search(
-                base,
-                Scope::Subtree,
-                &filter,
-                vec![id_attribute.clone(), name_attribute.clone()],
-            )
-            .await?;
+        let wanted =
+            [&[id_attribute.as_str(), name_attribute][..], &DISABLED.map(|it| it.0)].concat();
+        let found = ldap.search(base, Scope::Subtree, &filter, wanted).await?;
         let (mut entries, _) = found.success().context("cannot search `base`")?;
         entries.retain(|entry| !entry.is_ref() && !entry.is_intermediate());
-        let decode = || Vec::from_iter(entries.into_iter().map(SearchEntry::construct));
+        let decode =
+            || Vec::from_iter(entries.into_iter().map(SearchEntry::construct).filter(is_enabled));
         Ok((halyard_budget::contain("directory", decode)?, ldap))
     }
 
@@ -115,6 +126,11 @@ impl Ldap {
             inquiry: Inquiry::Directory,
         }))
     }
+}
+
+/// No filter can ask this, since one that names an attribute which a directory lacks matches nothing.
+fn is_enabled(entry: &SearchEntry) -> bool {
+    !DISABLED.iter().any(|(name, is_set)| value_of(entry, name).is_some_and(|it| is_set(&it)))
 }
 
 /// What is no text is given in Base64, as `ldapsearch` prints it.

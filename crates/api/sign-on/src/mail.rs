@@ -33,7 +33,7 @@ pub async fn open_link(visit: Visit) -> Result<Response> {
 }
 
 async fn show_link(visit: &Visit, text: &str, failure: Option<&str>) -> Result<Response> {
-    let (ctx, Link { grant, client }) = (&visit.ctx, Link::open(&visit.ctx, text)?);
+    let (ctx, Link { grant, client }) = (&visit.ctx, Link::open(&visit.ctx, text).await?);
     let form = |fields: Markup| {
         html! {
             form method="post" action={ (visit.site.public_url) (LINK_PATH) } {
@@ -75,7 +75,7 @@ async fn show_link(visit: &Visit, text: &str, failure: Option<&str>) -> Result<R
 pub async fn use_link(visit: Visit) -> Result<Response> {
     let (ctx, form) = (&visit.ctx, visit.form::<Form>()?);
     ctx.write_limiter.check_address(visit.address)?;
-    let Link { grant, client } = Link::open(ctx, &form.link)?;
+    let Link { grant, client } = Link::open(ctx, &form.link).await?;
     match (form.act.as_str(), client, &grant.leave) {
         ("confirm", Some(client), leave) => {
             ctx.login_limiter.check(&client.0.to_string())?;

@@ -228,7 +228,7 @@ impl Provider {
         Http { client: self.http.clone(), id_token: OnceLock::new(), refusal: OnceLock::new() }
     }
 
-    fn needs_offline(&self) -> bool {
+    pub(crate) fn needs_offline(&self) -> bool {
         self.settings.offline_access == Some(true)
     }
 

@@ -113,8 +113,10 @@ impl AccessToken {
         Ok(Self::bridge_in(text).map(|bridge| Self::got_by(&rooted, bridge)).unwrap_or(rooted))
     }
 
-    pub fn is_rooted(text: &str) -> bool {
-        text.split('_').nth(2).is_some_and(|secret| secret.contains(ROOTED))
+    /// Whether Halyard made it before format 6. No other token is in a refresh token without its root.
+    pub fn predates_roots(text: &str) -> bool {
+        let secret = text.strip_prefix("hly_").and_then(|it| it.split('_').nth(1));
+        secret.is_some_and(|secret| !secret.contains([ROOTED, GOT_BY]))
     }
 
     fn text(user: &UserId, secret: &str, life: Life, holder: Holder) -> String {

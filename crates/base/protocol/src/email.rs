@@ -25,6 +25,8 @@ pub const NEW_FOR_DAYS: u64 = 30;
 pub const MOST_ADDRESSES: usize = 20;
 
 /// A bare `name@domain` in lower case. It has no character that means anything in a header.
+///
+/// The domain is in ASCII, but for one that release 0.6.0 stored as it was typed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address(String);
 
@@ -35,6 +37,7 @@ impl Address {
 
     pub fn parse(typed: &str) -> Result<Self> {
         let text = typed.trim().to_lowercase();
+        let text = in_ascii(&text).unwrap_or_default();
         let is_sound = text.split_once('@').is_some_and(|(name, domain)| {
             name.len() <= Self::MOST_NAME_BYTES
                 && is_dotted(name, "!#$%&'*+-/=?^_`{|}~")
@@ -52,6 +55,17 @@ impl Address {
         &self.0
     }
 
+    /// For one that was stored, the form that [`Self::parse`] gives today.
+    pub fn current(&self) -> Self {
+        Self::parse(&self.0).unwrap_or_else(|_| self.clone())
+    }
+
+    /// The other form in which release 0.6.0 may have stored it.
+    pub fn in_unicode(&self) -> Option<Self> {
+        let (name, domain) = self.0.split_once('@')?;
+        Some(Self(format!("{name}@{}", idna::domain_to_unicode(domain).0))).filter(|it| it != self)
+    }
+
     /// Matrix takes `ß` and `ss` for the same, which capitals make them. A mail server may not, so mail
     /// goes only to an address as it was confirmed, and never to another with its id. Domains that
     /// differ so can have different owners, and are kept apart.
@@ -60,6 +74,12 @@ impl Address {
         let name = name.to_uppercase().to_lowercase();
         AddressId(blake3::hash(format!("email {name}@{domain}").as_bytes()).to_string())
     }
+}
+
+/// An international domain has two spellings, and every mail server takes this one.
+fn in_ascii(address: &str) -> Option<String> {
+    let (name, domain) = address.split_once('@').filter(|it| is_dotted(it.1, "-"))?;
+    Some(format!("{name}@{}", idna::domain_to_ascii(domain).ok()?))
 }
 
 /// Words of letters, digits and `signs`, with one dot between each two.
@@ -194,7 +214,7 @@ mod tests {
     #[test]
     fn only_a_bare_address_is_taken() {
         for (typed, kept) in
-            [(" Ann.B+x@Example.ORG\n", "ann.b+x@example.org"), ("Åsa@bü.de", "åsa@bü.de")]
+            [(" Ann.B+x@Example.ORG\n", "ann.b+x@example.org"), ("Åsa@bü.de", "åsa@xn--b-eha.de")]
         {
             assert_eq!(Address::parse(typed).unwrap().as_str(), kept);
         }

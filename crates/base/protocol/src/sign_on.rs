@@ -170,6 +170,15 @@ impl ExternalId {
         let both = format!("{} {provider} {subject}", provider.len());
         Self(blake3::hash(both.as_bytes()).to_string())
     }
+
+    /// Marks the account that sends notices. No provider has such an id.
+    pub fn of_the_server() -> Self {
+        Self::new("Server notices", "")
+    }
+}
+
+pub fn account_of_the_server() -> Error {
+    Error::forbidden("That account sends the server's notices, and nobody can act as it")
 }
 
 impl AsRef<str> for ExternalId {

@@ -22,9 +22,14 @@ const LOGOUTS_AT_ONCE: usize = 256;
 pub enum Command {
     /// Put a new secret into cluster.key, beside the present one
     Add,
-    /// Take the old secret out of cluster.key, once every running node has the new one
-    DropOld,
-    /// After a leak: log out each device whose token `accounts import` made under an old secret
+    /// Take the old secret out of cluster.key, once every running node has the new one, and log out
+    /// the devices whose tokens `accounts import` made under it
+    DropOld {
+        /// Keep those devices logged in, because the old secret has not leaked
+        #[arg(long)]
+        keep_imported: bool,
+    },
+    /// Log out each device whose token `accounts import` made under an old secret
     LogOutImported,
 }
 
@@ -38,9 +43,10 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 "a change is under way already. End it with `halyard admin secret drop-old`"
             );
             key.admitting.insert(0, rand::random());
-            "Then run `halyard admin secret drop-old`. `halyard admin page` prints the new password."
+            "Then run `halyard admin secret drop-old`. It logs out the devices that `accounts import` made, \
+             unless you add --keep-imported. `halyard admin page` prints the new password."
         }
-        Command::DropOld => {
+        Command::DropOld { keep_imported } => {
             ensure!(
                 key.admitting.len() > 1,
                 "{} holds only one secret. Begin with `halyard admin secret add`",
@@ -48,7 +54,8 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             );
             let survey = remote.survey().await?;
             require_newest_everywhere(remote, &survey)?;
-            let ending = log_out_imported(remote, &key, |salt| salt == Life::default());
+            let ending =
+                log_out_imported(remote, &key, |salt| !keep_imported || salt == Life::default());
             ending.await.context("cannot look for tokens that the old secret would give")?;
             let old = key.admitting.split_off(1).into_iter().filter(|it| *it != key.founding);
             key.retired.splice(..0, old);
@@ -76,7 +83,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
 async fn log_out_imported(
     remote: &Remote,
     key: &ClusterKey,
-    is_known: fn(Life) -> bool,
+    is_known: impl Fn(Life) -> bool,
 ) -> Result<()> {
     let old = key.all().skip(1);
     let old = Vec::from_iter(old.map(|it| Importer::new(remote.config.server_name.clone(), it)));

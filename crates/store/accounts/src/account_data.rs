@@ -20,7 +20,7 @@ use ruma::{OwnedRoomId, UserId};
 
 use crate::{
     check_size,
-    tables::{DATA_BY_COMMIT, DATA_CONTENTS, DATA_KIB, DATA_REVISIONS, FILTERS},
+    tables::{DATA_BY_COMMIT, DATA_CONTENTS, DATA_KIB, DATA_REVISIONS, FILTERS, SUSPENDED},
     watches,
 };
 
@@ -39,6 +39,13 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(|txn, SetAccountData { user, data }| {
             in_order(txn, &data)?;
+            // Others are shown this piece.
+            if data.kind == PRESENCE_MESSAGE
+                && data.content.as_str() != "{}"
+                && SUSPENDED.contains(txn, &user)
+            {
+                return Err(Error::suspended());
+            }
             set(txn, &user, data)
         })
         .command(|txn, SwapAccountData { user, data, expected }| {

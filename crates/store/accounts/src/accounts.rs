@@ -20,6 +20,7 @@ use crate::{
     AnnounceProfile, LeaveRooms, account_data, backing, delayed, devices, erasing, inbox,
     oversight,
     profile_sync::UNCHANGED,
+    sign_on::require_not_the_server,
     tables::{
         ACCOUNTS, ADMINS, AccountRow, CREATED_TS, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED,
         PROFILE_CHANGES, SESSIONS, SIGNING_KEYS, SUSPENDED,
@@ -90,6 +91,7 @@ pub fn require_unchanged(
     checked: Option<CheckedPassword>,
 ) -> Result<()> {
     let Some(CheckedPassword(hash)) = checked else { return Ok(()) };
+    require_not_the_server(rows, user)?;
     let stored = active(rows, user)?.credentials.password_hash.unwrap_or_default();
     if hash.lines().next().unwrap_or_default() != stored {
         return Err(Error::forbidden("The password has just been changed"));
@@ -173,6 +175,7 @@ pub fn start_session(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
 /// `link` is that of the address whose mail has allowed it.
 pub fn set_password(txn: &mut Txn, command: SetPassword, link: Option<Listing>) -> Result<()> {
     require_unchanged(txn, &command.user, command.checked.clone())?;
+    require_not_the_server(txn, &command.user)?;
     let mut account = active(txn, &command.user)?;
     txn.in_order(&[PASSWORD_KEY])?;
     crate::email::remove_each(txn, &command.user, |listed| command.removes(listed, link));

@@ -54,7 +54,7 @@ fn require_usable(rows: &Rows, user: &UserId) -> Result<()> {
             Err(Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated"))
         }
         Some(_) if LOCKED.contains(rows, user) => Err(Error::locked()),
-        Some(_) => Ok(()),
+        Some(_) => crate::sign_on::require_not_the_server(rows, user),
     }
 }
 

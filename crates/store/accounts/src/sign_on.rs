@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use halyard_model::{AccessToken, Error, Life, Result, Session};
-use halyard_partition::{Builder, Table, TableNo, Txn};
+use halyard_model::{AccessToken, Error, Format, Life, Result, Session};
+use halyard_partition::{Builder, Migration, Rows, Table, TableNo, Txn};
 use halyard_protocol::{
     Command,
     accounts::{CreateAccount, Devices, Login},
@@ -12,7 +12,7 @@ use halyard_protocol::{
     sign_on::{
         CheckProof, CreateAccountFor, ExternalId, LeaveDecision, Lineage, Link, ReadDecision,
         ReadLink, RedeemTicket, Refresh, RefreshForeign, Renew, Revoke, SessionOf,
-        spent_refresh_token, spent_ticket,
+        account_of_the_server, spent_refresh_token, spent_ticket,
     },
 };
 use ruma::{DeviceId, OwnedDeviceId as Device, OwnedUserId as User, UserId};
@@ -63,6 +63,10 @@ impl Refreshes {
 
 pub fn register(builder: &mut Builder) {
     builder
+        .migration(
+            Migration::of_users("logins-as-the-server", end_logins_as_the_server)
+                .in_background(Format(8)),
+        )
         .command(renew)
         .command(refresh_foreign)
         .command(revoke)
@@ -97,6 +101,22 @@ pub fn register(builder: &mut Builder) {
         .quick_query(|view, ReadDecision { shelf, topic }| {
             Ok(DECISIONS.get(view, (shelf, topic)).map(|(_, sealed)| sealed))
         });
+}
+
+/// Refuses the account that sends notices.
+pub fn require_not_the_server(rows: &Rows, user: &UserId) -> Result<()> {
+    match MADE_FOR.get(rows, user).is_some_and(|id| id == ExternalId::of_the_server()) {
+        true => Err(account_of_the_server()),
+        false => Ok(()),
+    }
+}
+
+/// Release 0.6.0 allowed them.
+fn end_logins_as_the_server(txn: &mut Txn, user: &UserId, _: Option<()>) -> Result<Option<()>> {
+    if require_not_the_server(txn, user).is_err() {
+        devices::expire(txn, user, Session::is_open)?;
+    }
+    Ok(None)
 }
 
 /// For when the device's session is replaced or ended.

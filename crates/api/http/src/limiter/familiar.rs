@@ -49,11 +49,16 @@ impl Services {
     /// Paces the logins to one account. The addresses at which it is in use share a further allowance.
     pub async fn check_login(&self, user: &UserId, address: IpAddr) -> Result<()> {
         let verdict = self.guess_limiter.check_login(user, address);
-        let elsewhere = || timeout(TOLD_WITHIN, self.ask_worker_of(user, address));
-        if verdict.is_err() && (was_seen(user, address) || elsewhere().await == Ok(Some(true))) {
+        if verdict.is_err() && self.is_familiar(user, address).await {
             return self.guess_limiter.check_familiar(user);
         }
         verdict
+    }
+
+    /// Whether the account is in use at that address.
+    pub async fn is_familiar(&self, user: &UserId, address: IpAddr) -> bool {
+        let elsewhere = || timeout(TOLD_WITHIN, self.ask_worker_of(user, address));
+        was_seen(user, address) || elsewhere().await == Ok(Some(true))
     }
 
     /// A login has no token, so the balancer need not have sent it to the user's worker.

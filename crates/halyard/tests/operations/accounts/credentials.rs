@@ -69,7 +69,8 @@ async fn no_token_that_follows_from_an_old_secret_outlives_it() -> Result<()> {
 
     assert_refused(site.admin("secret log-out-imported").await, "there is no old secret");
     site.admin("secret add").await?;
-    site.until("secret drop-old", "CRON of @old:halyard.test is logged out").await?;
+    site.until("secret drop-old --keep-imported", "CRON of @old:halyard.test is logged out")
+        .await?;
     assert!(site.admin("accounts list").await?.contains("@old:halyard.test\tactive\t0"));
     assert_eq!(status(&site, WHOAMI, &before).await?, 200);
 
@@ -77,6 +78,10 @@ async fn no_token_that_follows_from_an_old_secret_outlives_it() -> Result<()> {
     site.admin("secret log-out-imported").await?;
     assert_eq!(status(&site, WHOAMI, &before).await?, 401);
     assert_eq!(status(&site, WHOAMI, &after).await?, 200);
+
+    site.admin("secret add").await?;
+    site.until("secret drop-old", "of @bob:halyard.test is logged out").await?;
+    assert_eq!(status(&site, WHOAMI, &after).await?, 401);
     Ok(())
 }
 

@@ -197,7 +197,7 @@ async fn each_event_ends_the_credentials_that_the_table_says_and_no_others() -> 
     }
     site.admin("secret add").await?;
     site.until("secret drop-old", "").await?;
-    assert_eq!(bystander.try_all().await?, "+++++++");
+    assert_eq!(bystander.try_all().await?, "++-++++", "only the imported token follows from it");
     Ok(())
 }
 
@@ -222,5 +222,39 @@ async fn the_founding_secret_makes_nothing_of_an_expired_token() -> Result<()> {
     let forged = json!({ "refresh_token": format!("hlr_{}", seal.close("refresh", &forged)) });
     assert_eq!(outcome(expired, Method::POST, "/refresh", Some(&forged)).await?, '-');
     assert_eq!(ann.try_all().await?, "+s+++++");
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_founding_secret_makes_no_refresh_token_of_an_access_token() -> Result<()> {
+    let site = two_workers("").await?;
+    let ann = site.homeserver.register("ann").await?;
+    let config = Config::load(&site.config("node-1"))?;
+    let cluster =
+        halyard_cluster::Cluster::visit(config.network("operator")?, config.log_addresses())
+            .await?;
+    // As a move from Synapse brings it.
+    let (user, moved) = (ruma::owned_user_id!("@bob:halyard.test"), "syt_Ym9i_secret_0");
+    let session = halyard_model::Session {
+        device: "OLD".into(),
+        token_hash: halyard_model::AccessToken::hash(moved),
+    };
+    let login = Some(halyard_protocol::accounts::Login {
+        session,
+        display_name: None,
+        ts: 0,
+        life: Default::default(),
+    });
+    cluster
+        .write(halyard_protocol::accounts::CreateAccount { user, password_hash: None, login })
+        .await?;
+
+    let seal = Seal::new(&config.cluster_key()?.founding);
+    for (token, device) in [(moved, "OLD"), (&ann.access_token, &ann.device_id)] {
+        let forged = (token, device, None::<u128>, Lineage { generation: 9, id: 0, parent: 0 });
+        let forged = json!({ "refresh_token": format!("hlr_{}", seal.close("refresh", &forged)) });
+        assert_eq!(outcome(&ann, Method::POST, "/refresh", Some(&forged)).await?, '-');
+        holding(&ann, &token.into()).get("/account/whoami").await?;
+    }
     Ok(())
 }

@@ -1,0 +1,66 @@
+//! A login by email address. Its answer, and the time of that, must not show whether the address has an account.
+
+use std::{
+    net::IpAddr,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::OptionFuture;
+use halyard_http::Services;
+use halyard_model::{Error, Result};
+use halyard_protocol::email::Address;
+use ruma::UserId;
+use tokio::time::{Instant, sleep_until};
+
+use crate::{addresses, proofs::Proof, sessions::check_password};
+
+/// Longer than the costliest check of an imported hash. A refusal takes this for each login to its
+/// address that is under way, because their checks may run one after another.
+const REFUSED_AFTER: Duration = Duration::from_secs(3);
+const PLACES: usize = 1 << 12;
+
+/// By a digest of the address.
+static UNDER_WAY: [AtomicU32; PLACES] = [const { AtomicU32::new(0) }; PLACES];
+
+struct Attempt(&'static AtomicU32);
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+pub async fn prove(
+    services: &Services,
+    from: IpAddr,
+    address: &Address,
+    password: &str,
+) -> Result<Proof> {
+    let (began, digest) = (Instant::now(), services.brief_seal().digest(address.id().as_ref()));
+    let nobody = UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id");
+    let holder = addresses::holder(&services.cluster, address).await;
+    let user = holder.as_ref().ok().and_then(Option::as_ref).map_or(&nobody, |it| &it.0);
+    // Every address has this limit, so it may show. The account's must not.
+    if let Err(error) = services.guess_limiter.check_login(&nobody, from)
+        && !services.is_familiar(user, from).await
+    {
+        return Err(error);
+    }
+    let attempt = Attempt(&UNDER_WAY[digest as usize % PLACES]);
+    let refused_at = began + REFUSED_AFTER * (attempt.0.fetch_add(1, Relaxed) + 1);
+
+    let checked = match *user == nobody || services.check_login(user, from).await.is_ok() {
+        true => check_password(services, user, password).await,
+        false => Ok(None),
+    };
+    if let Ok(Some(checked)) = checked {
+        return Ok(Proof { user: user.clone(), checked });
+    }
+    // An account with a password needs no directory, and must fail with it all the same.
+    let directory = services.sign_on.directory.as_ref().map(|it| it.find(vec![nobody.localpart()]));
+    let directory = OptionFuture::from(directory.filter(|_| checked.is_ok())).await.transpose();
+    sleep_until(refused_at).await;
+    let wrong = "The address or password is wrong, or there have been too many attempts";
+    Err(holder.err().or(checked.err()).or(directory.err()).unwrap_or(Error::forbidden(wrong)))
+}

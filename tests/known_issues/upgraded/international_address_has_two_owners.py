@@ -1,0 +1,32 @@
+"""Both spellings of an international domain are one address, also if the last release stored it as it was typed.
+
+LAST_RELEASE names the last release. With `--control` this release stores it.
+"""
+
+import os
+
+from door_kit import log_in
+from ops import CONTROL, run, sites
+
+SPELLINGS = ["ann@bücher.example", "ann@xn--bcher-kva.example"]
+
+
+async def main() -> list[str]:
+    async with sites() as (site,):
+        new, site.program = site.program, site.program if CONTROL else os.environ["LAST_RELEASE"]
+        await site.launch("node-1")
+        for name in "ann", "bob":
+            await site.user(name)
+        await site.must("accounts", "add-email", "ann", SPELLINGS[0])
+        await site.stop()
+        site.program = new
+        site.start()
+        await site.in_order()
+        await site.listening()
+        wrong = [f"{it} does not log her in" for it in SPELLINGS if (await log_in(site, it)).status != 200]
+        wrong += [f"Bob is given {it}" for it in SPELLINGS if (await site.admin("accounts", "add-email", "bob", it))[0] == 0]
+        await site.must("accounts", "remove-email", "ann", SPELLINGS[1])
+        return wrong + ["it cannot be removed"] * bool(await site.must("accounts", "emails", "ann"))
+
+
+run(main)
