@@ -24,7 +24,7 @@ use tokio::{
 
 use crate::{
     backfill, fetch::emptied_state, following, handshake, inbox, outside, pending,
-    room::member_event, unchecked, unsent,
+    room::member_event, unchecked, unsent, untold,
 };
 
 const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -91,7 +91,7 @@ impl Tasks for Errands {
 /// The server that the errand waits for, where its subject tells.
 fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
-        Task::Judge | Task::Refetch | Task::Enter => subject,
+        Task::Judge | Task::Refetch | Task::Enter | Task::Devices => subject,
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
         Task::AwaitKeys
         | Task::Leave
@@ -171,6 +171,11 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
         Task::Refill => {
             let is_over = emptied_state::refill(ctx, room).await?;
             open.settle(Ok(if is_over { Vec::new() } else { held.items.clone() })).await?
+        }
+        Task::Devices => {
+            pace.pause = until_asleep;
+            let server = ServerName::parse(subject).map_err(Error::invalid_param)?;
+            open.run(|items| untold::refresh_devices(ctx, room, server, items)).await?
         }
         Task::Backfill => {
             pace.pause = until_asleep.or(Some(backfill::errand::pause(age)));

@@ -38,6 +38,7 @@ mod transaction;
 mod unchecked;
 mod unfenced;
 mod unsent;
+mod untold;
 mod vouching;
 mod watched;
 

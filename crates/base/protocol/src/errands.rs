@@ -39,6 +39,8 @@ pub enum Task {
     Backfill,
     /// Its one item stands for current state that a purge has emptied.
     Refill,
+    /// The items are [`Untold`] users of the subject, a server. From format 8 on.
+    Devices,
 }
 
 impl Task {
@@ -51,7 +53,7 @@ impl Task {
     /// and so costs no node anything, but for [`AWAKE_FOR`] in each period. This is that period.
     pub fn period_at(self, age: Duration) -> Option<Duration> {
         let period = match self {
-            Self::Follow => DAY,
+            Self::Follow | Self::Devices => DAY,
             Self::Backfill => 7 * DAY,
             _ => return None,
         };
@@ -77,6 +79,28 @@ pub struct Pending {
 impl Item for Pending {
     const TASK: Task = Task::Confirm;
 }
+
+/// Users whose server may not have told us of their devices, because it took us or them to be out of the room.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Untold {
+    /// `None` for all its members.
+    pub user: Option<OwnedUserId>,
+    /// Knowing of our member is not enough: the server must also have heard what ended a fork.
+    pub awaits_merge: bool,
+}
+
+/// Has our clients ask again for the devices of those `untold` users that `server` would tell us of by now,
+/// and returns the others. It has given a template for the leave of our `member`. From format 8 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefreshDevices {
+    pub room: OwnedRoomId,
+    pub server: OwnedServerName,
+    pub member: OwnedUserId,
+    pub auth_events: Vec<OwnedEventId>,
+    pub prev_events: Vec<OwnedEventId>,
+    pub untold: Vec<Untold>,
+}
+request!(Command RefreshDevices by room -> Vec<Untold>);
 
 /// Shows a user the invite or knock among `cited`, which their room says is in force, if we hold it.
 /// It does nothing if we are in the room, or their membership has changed since it was `seen`.

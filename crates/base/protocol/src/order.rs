@@ -60,7 +60,7 @@ ordered! { ByCaller:
 }
 
 ordered! { ByState:
-    errands::NoteUnheard, inbox::NotePutOff,
+    errands::NoteUnheard, errands::RefreshDevices, inbox::NotePutOff,
     accounts::AcknowledgeToDevice, accounts::CheckCopies, accounts::DiscardBackupKeys,
     accounts::DiscardToDevice, accounts::FollowRoom, accounts::RetellKeys,
     bridges::BeginTransaction, bridges::CopyRegistry, bridges::ReviewBridgedAlias,

@@ -18,6 +18,7 @@ mod shut_out;
 mod sticky;
 mod taking_over;
 mod undone;
+mod untold;
 
 use std::time::Duration;
 

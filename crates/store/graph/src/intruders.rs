@@ -109,7 +109,10 @@ impl Graph<'_> {
     }
 
     /// Its first join, and the invite before that.
-    fn start_of_stay(&self, entry: &Arc<Node>) -> (Option<Arc<Node>>, Option<Arc<Node>>) {
+    pub(crate) fn start_of_stay(
+        &self,
+        entry: &Arc<Node>,
+    ) -> (Option<Arc<Node>>, Option<Arc<Node>>) {
         let line = || self.memberships_up_to(entry.clone());
         let earlier = line().find(|it| !it.is_join());
         (line().take_while(|it| it.is_join()).last(), earlier.filter(|it| is_invite(it)))

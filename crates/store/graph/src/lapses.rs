@@ -2,27 +2,28 @@
 //!
 //! A server tells no room of the devices of a user who is out of it. If a merge then undoes the removal,
 //! Synapse does not make up for that, and here no delta says that the user is back. Nor does it make up
-//! for the time in which it had not heard of our own join.
+//! for the time in which it had not heard of our own join, or took us to be out.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::{Membership, StateKey};
+use halyard_model::{Membership, Result, StateKey, Visibility};
 use itertools::Itertools;
-use ruma::{OwnedEventId, OwnedUserId};
+use ruma::{OwnedEventId, OwnedUserId, ServerName};
 use ruma_state_res::Event;
 
-use crate::{Graph, Node, doubt::MAX_CHANGES_SEARCHED, storage::State};
+use crate::{Graph, Node, doubt::MAX_CHANGES_SEARCHED, resolver::takes_power, storage::State};
 
 /// The newest of a turn's.
 const MAX_SIDES_COMPARED: usize = 20;
-/// Each costs a commit.
-const MAX_USERS_A_SERVER: usize = 100;
+/// Each costs a commit at once. With more, all members are asked for once their server knows better.
+const MAX_USERS_A_SERVER: usize = 101;
 /// A server with more members than this knows that it is in the room.
 const MAX_FAILED_JOINS: usize = 8;
 const MAX_HOSTED_SERVERS: usize = 4;
 
 impl Graph<'_> {
-    /// Those whose removal this turn brings in vain, or merges away.
+    /// Those whose removal this turn brings in vain, or merges away. A user of ours is among them only
+    /// if that side has none of our members.
     pub(crate) fn lapsed_members(&self) -> BTreeSet<OwnedUserId> {
         let events = self.placed.iter().rev().filter(|it| !it.ours).map(|it| self.node(it.event));
         let news = events.filter(|it| it.is_state() || it.pdu.fields.prev_events.len() > 1);
@@ -34,10 +35,25 @@ impl Graph<'_> {
         });
         let undone = sides.take(MAX_SIDES_COMPARED).flat_map(|(side, merged)| {
             let dropped = self.forest.diff(side, merged).into_iter();
-            dropped.filter_map(|it| self.removed_in_vain(&*self.node_if(it.old)?))
+            dropped.filter_map(move |it| self.removed_in_vain(&*self.node_if(it.old)?, side))
         });
-        let removed = news.iter().filter_map(|event| self.removed_in_vain(event));
-        removed.chain(undone).chain(self.members_of_unaware_servers()).collect()
+        let removed = news.iter().filter_map(|it| self.removed_in_vain(it, it.states?.after));
+        let doors = news.iter().filter(|it| takes_power(it) && !self.is_current(it));
+        let shut_out = doors.take(MAX_SIDES_COMPARED).flat_map(|it| self.shut_out_in_vain(it));
+        let unaware = self.members_of_unaware_servers();
+        removed.chain(undone).chain(shut_out).chain(self.returned()).chain(unaware).collect()
+    }
+
+    /// Whether the state at another server's tips has each value of ours that decides whether it, or we,
+    /// are in the room.
+    pub fn has_caught_up(&mut self, server: &ServerName, tips: &[OwnedEventId]) -> Result<bool> {
+        let states: Option<Vec<_>> = tips.iter().map(|id| self.state_after(id)).collect();
+        let Some(states) = states.filter(|it| !it.is_empty()) else { return Ok(false) };
+        let theirs = self.resolve(states)?;
+        let lacking = self.forest.diff(theirs, self.head.current).into_iter();
+        Ok(lacking.filter_map(|slot| self.node_if(slot.new)).all(|value| {
+            !takes_power(&value) && value.pdu.member().is_none_or(|it| it.server_name() != server)
+        }))
     }
 
     /// As in [`halyard_protocol::forks::ReadJoinedBefore`].
@@ -61,8 +77,7 @@ impl Graph<'_> {
 
     /// Of the servers that wrote one of this turn's events on a side which lacks our way into the room.
     fn members_of_unaware_servers(&self) -> Vec<OwnedUserId> {
-        let placed =
-            self.placed.iter().rev().take(MAX_SIDES_COMPARED).map(|it| self.node(it.event));
+        let placed = self.placed.iter().map(|it| self.node(it.event));
         let is_aside = |it: &Node| self.head.tips.len() > 1 || it.pdu.fields.prev_events.len() > 1;
         let events =
             Vec::from_iter(placed.filter(|it| is_aside(it) && !self.is_local(it.sender())));
@@ -76,12 +91,40 @@ impl Graph<'_> {
         servers.into_iter().flat_map(|it| self.members_of(it, MAX_USERS_A_SERVER)).collect()
     }
 
-    /// The remote user whose present stay this event would have ended.
-    fn removed_in_vain(&self, event: &Node) -> Option<OwnedUserId> {
-        let is_removal = matches!(event.pdu.membership?, Membership::Leave | Membership::Ban);
-        let user = event.pdu.member().filter(|user| is_removal && !self.is_local(user))?;
+    /// The members whose joins crossed a change that forbids them, and that does not hold here.
+    fn shut_out_in_vain(&self, door: &Arc<Node>) -> Vec<OwnedUserId> {
+        let Some(side) = door.states.map(|it| it.after) else { return Vec::new() };
+        let changes = self.forest.diff(side, self.head.current).into_iter();
+        let changes = changes.filter(|it| self.node_if(it.old).is_none_or(|old| !old.is_join()));
+        let joins = changes.filter_map(|it| self.node_if(it.new).filter(|new| new.is_join()));
+        // This turn's own joins reach clients as deltas.
+        let forbidden = joins.filter(|join| join.no <= self.last_event_at_start).filter(|join| {
+            let (first, invite) = self.start_of_stay(join);
+            first.iter().chain(&invite).any(|way_in| self.forbids(door, way_in))
+        });
+        forbidden.filter_map(|join| self.if_missed_on(&join, side)).collect()
+    }
+
+    /// The members whom a merge has brought back. Their servers may hear of it later than we do.
+    fn returned(&self) -> Vec<OwnedUserId> {
+        let changes = self.forest.diff(self.current_at_start, self.head.current).into_iter();
+        let older = changes.filter(|it| !self.has_rejoined && it.new <= self.last_event_at_start);
+        let older = older.filter(|it| self.node_if(it.old).is_none_or(|old| !old.is_join()));
+        let joins = older.filter_map(|it| self.node_if(it.new).filter(|new| new.is_join()));
+        joins.filter_map(|join| self.if_missed_on(&join, self.current_at_start)).collect()
+    }
+
+    /// A member event's user, unless that is one of ours and the `side` has us in the room by another.
+    fn if_missed_on(&self, event: &Node, side: State) -> Option<OwnedUserId> {
+        let has_us = || self.has_member(side, &self.local_member_slots(), Visibility::Joined);
+        Some(event.pdu.member().filter(|user| !self.is_local(user) || !has_us())?.to_owned())
+    }
+
+    /// The user whose present stay this event has ended on that `side`.
+    fn removed_in_vain(&self, event: &Node, side: State) -> Option<OwnedUserId> {
+        event.pdu.membership.filter(|it| matches!(it, Membership::Leave | Membership::Ban))?;
         let join = self.at_slot(self.head.current, event.slot?).filter(|it| it.is_join())?;
         let mut earlier = self.memberships_up_to(join).take(MAX_CHANGES_SEARCHED);
-        earlier.all(|it| it.no != event.no).then(|| user.to_owned())
+        earlier.all(|it| it.no != event.no).then(|| self.if_missed_on(event, side))?
     }
 }

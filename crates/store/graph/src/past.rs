@@ -156,7 +156,10 @@ impl Graph<'_> {
         let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
         // A change of profile is a join too.
         let joins = members.flat_map(|it| self.memberships_up_to(it).take_while(|it| is_join(it)));
-        joins.map(|join| join.pdu.moment()).min_by_key(|moment| moment.depth)
+        // Nothing reached us after a join that only its host took, and that our entry has in its state.
+        let entry = self.entry();
+        let starts = joins.map(|join| entry.clone().filter(|it| join.no < it.no).unwrap_or(join));
+        starts.map(|join| join.pdu.moment()).min_by_key(|moment| moment.depth)
     }
 
     /// A member event, then the one that it replaced, and so on.

@@ -176,7 +176,7 @@ fn ranked_as(event: &Arc<Node>) -> Arc<Node> {
     event.as_vouchers().unwrap_or_else(|| event.clone())
 }
 
-fn takes_power(event: &Node) -> bool {
+pub(crate) fn takes_power(event: &Node) -> bool {
     use TimelineEventType::{RoomCreate, RoomJoinRules, RoomPowerLevels};
 
     match event.pdu.membership {

@@ -1,6 +1,7 @@
 //! Stores the rooms' [errands](halyard_protocol::errands), which sync nodes run.
 
 pub mod unheard;
+pub mod untold;
 
 use std::time::Duration;
 

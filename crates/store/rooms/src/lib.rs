@@ -81,6 +81,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::receive_from))
         .slow_command(command(&server, commands::join_room))
         .slow_command(command(&server, contested::cite))
+        .slow_command(command(&server, errands::untold::refresh))
         .command(command(&server, withdrawal::withdraw))
         .command(command(&server, commands::record_membership))
         .command(command(&server, commands::record_own_membership))

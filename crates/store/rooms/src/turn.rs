@@ -13,7 +13,7 @@ use ruma::{OwnedEventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId}
 use crate::{
     cache::{CachedRows, RoomCache},
     contested::{self, lapses},
-    errands::{self, unheard},
+    errands::{self, unheard, untold::Doubts},
     gaps::background,
     hosted,
     inbox::{self, invites, receipts},
@@ -167,7 +167,11 @@ impl<'a> Turn<'a> {
                 errands::follow_from_outside(self.txn, self.room, us, is_last_out);
             }
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
+            let mut doubts = None;
             if is_federated {
+                let is_entry = !had_local_members && has_local_members;
+                doubts = Doubts::of(self.txn, self.room, &change, is_entry);
+                change.lapsed.retain(|user| !self.server.identity.is_ours(user.server_name()));
                 lapses::follow(self.txn, self.room, &mut cache.has_lapsed, &writes.head, &change);
             }
             dropped.extend(self.publish(
@@ -176,6 +180,7 @@ impl<'a> Turn<'a> {
                 has_local_members,
                 &mut cache.history,
             ));
+            doubts.into_iter().for_each(|it| it.note(self.server, self.txn, self.room));
             purging::cut_down_late(self.txn, self.room, &mut writes, &dropped, known);
             let rows = RoomRows { rows: self.txn, room: self.room };
             debug_assert!(nodes::read_back(&rows, &writes.nodes));

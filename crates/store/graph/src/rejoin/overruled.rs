@@ -115,7 +115,7 @@ impl Graph<'_> {
         events
     }
 
-    fn forbids(&self, change: &Arc<Node>, event: &Node) -> bool {
+    pub(crate) fn forbids(&self, change: &Arc<Node>, event: &Node) -> bool {
         let auth = [vec![change.clone()], self.auth_of(event)].concat();
         self.check_with(event, State::EMPTY, &auth).is_err()
     }

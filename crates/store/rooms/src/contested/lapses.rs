@@ -1,6 +1,7 @@
 //! Has our clients ask again for the devices of [members whose server may not have told of them](halyard_graph::Change::lapsed).
 //!
-//! They ask once more when that server next writes on the merged state, since only that shows it to know better.
+//! They ask once more when that server next writes on the merged state, since that shows it to know better.
+//! A server that writes nothing is [asked](crate::errands::untold).
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -36,6 +37,12 @@ fn register_job<const AGAIN: bool>(builder: &mut Builder) {
         }
         Ok(())
     });
+}
+
+pub fn doubt_devices(txn: &mut Txn, room: &RoomId, users: &[OwnedUserId]) {
+    for users in users.chunks(USERS_A_JOB) {
+        txn.enqueue(&DoubtDevices::<false>(room.into(), users.into()));
+    }
 }
 
 /// `cached` is whether the room has rows, if that is known.

@@ -22,6 +22,7 @@ mod removal;
 mod serving;
 mod stays;
 mod unchecked;
+mod untold;
 mod waiting;
 
 use std::sync::Arc;

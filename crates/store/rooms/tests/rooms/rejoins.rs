@@ -235,3 +235,20 @@ fn a_visibility_that_a_host_leaves_out_still_picks_the_readers() {
     let ours = scene.send(message(ANN, "secret")).unwrap();
     assert_eq!([theirs, ours].map(|it| scene.stored_visibility(&it)), [Visibility::Joined; 2]);
 }
+
+/// `a join whose answer was lost <- first <- second <- third <- the same user's next join`
+#[test]
+fn what_precedes_a_repeated_join_is_no_news() {
+    let mut scene = Scene::outside(V12);
+    scene.history.append(member(ANN, ANN, "join"));
+    let said = ["first", "second", "third"].map(|it| scene.history.append(message(BOB, it)));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+    let commit = scene.receive(scene.claiming(&said[0], &said[0]));
+    assert!(commit.is_none_or(|it| timeline(&it).is_empty()));
+    assert_eq!(scene.tips(), json!([join]));
+    scene.push(&[&said[1], &said[2]]);
+    let mut listed = scene.all_listed();
+    listed.retain(|it| said.contains(it) || *it == join);
+    assert_eq!(listed, [&said[..], &[join]].concat());
+}
