@@ -142,11 +142,13 @@ fn on_claims(history: &History, room: &MemoryRoom, commits: &[Commit]) -> HashSe
 }
 
 /// The state that an event which rests on a claim is read by: for `key`, the latest value on the way
-/// to current state that is older than the event, unless its own value comes first.
+/// to current state that is older than the event, unless its own value comes first. History is read
+/// by a second one too, whose value must also be less deep.
 fn despite_claim(
     (history, room, commit): (&History, &MemoryRoom, &Commit),
     entry: &TimelineEvent,
     key: &StateKey,
+    by_depth: bool,
 ) -> WholeState {
     let field = |id: &OwnedEventId, name: &str| {
         history.signed(id).pdu.parse::<Value>().unwrap()[name].clone()
@@ -158,7 +160,7 @@ fn despite_claim(
     // Claimed states can make each of two values replace the other.
     let mut seen = HashSet::new();
     while let Some(id) = value.filter(|id| state.get(key) != Some(id) && seen.insert(id.clone())) {
-        if is_less(&id, "origin_server_ts") && (!entry.backfill || is_less(&id, "depth")) {
+        if is_less(&id, "origin_server_ts") && (!by_depth || is_less(&id, "depth")) {
             state.insert(key.clone(), id);
             break;
         }
@@ -182,17 +184,21 @@ fn audiences_follow_each_events_own_state_unless_it_is_claimed() {
             .flat_map(|commit| commit.change.timeline.iter().map(move |entry| (commit, entry)))
         {
             let before = room.state_before(&entry.event.id).unwrap();
-            let before_for = |key: &StateKey| match on_claims.contains(&entry.event.id) {
-                true => despite_claim((history, room, commit), entry, key),
-                false => before.clone(),
+            let before_for = |key: &StateKey| {
+                [false, entry.backfill].map(|by_depth| match on_claims.contains(&entry.event.id) {
+                    true => despite_claim((history, room, commit), entry, key, by_depth),
+                    false => before.clone(),
+                })
             };
             let own =
                 WholeState::from_iter(entry.event.slot().map(|key| (key, entry.event.id.clone())));
             let visibility_in = |state: &WholeState| -> Visibility {
                 history.field(state, &visibility_key, "history_visibility").unwrap_or_default()
             };
-            let mut visibility =
-                visibility_in(&before).max(visibility_in(&before_for(&visibility_key)));
+            let mut visibility = before_for(&visibility_key)
+                .iter()
+                .map(visibility_in)
+                .fold(visibility_in(&before), Visibility::max);
             if own.contains_key(&visibility_key) {
                 visibility = visibility.min(visibility_in(&own));
             }
@@ -200,8 +206,6 @@ fn audiences_follow_each_events_own_state_unless_it_is_claimed() {
                 LOCAL_USERS.into_iter().flat_map(|user| [(user, false), (user, true)])
             {
                 let before = before_for(&StateKey::member(user));
-                let mut after = before.clone();
-                after.extend(own.clone());
                 let membership =
                     |state| history.field(state, &StateKey::member(user), "membership");
                 let after_commit = membership(&commit.state_after);
@@ -209,7 +213,8 @@ fn audiences_follow_each_events_own_state_unless_it_is_claimed() {
                 let admits = |state| visibility.admits(membership(state), joined_since);
                 assert_eq!(
                     entry.audience.includes(user.try_into().unwrap(), after_commit, joined_later),
-                    admits(&before) || admits(&after),
+                    before.iter().all(admits)
+                        || own.contains_key(&StateKey::member(user)) && admits(&own),
                     "seed {seed}: {user} and {}",
                     entry.event.id
                 );
