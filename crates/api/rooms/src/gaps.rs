@@ -87,7 +87,8 @@ impl Walk<'_> {
     /// only if it gets nowhere. The walk can be run again, and then goes no further.
     pub async fn run_filling(&mut self, reader: &mut Reader) -> Result<Walked> {
         let (walked, obstacle) = self.run_to_obstacle(reader).await?;
-        self.pause = walked.more.then_some(walked.end);
+        // Also at the timeline's end, where a hole may open before the next run.
+        self.pause = Some(walked.end);
         match obstacle.filter(|_| walked.entries.is_empty() && walked.end == self.from) {
             Some(obstacle) => Err(obstacle),
             None => Ok(walked),

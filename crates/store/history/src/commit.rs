@@ -68,6 +68,8 @@ pub fn commit(
     }
     body.deltas = state::apply(txn, room, deltas);
     previews::follow(txn, server_name, room, &body.deltas);
+    let erasures = late::erasures(txn, room, &timeline, &redacted);
+    let late_news = late_news.map(|news| [news, erasures].concat());
     // Their audiences are differences from the state that the deltas lead to.
     let Filed { dropped, is_behind_readers } =
         gaps::file(txn, server_name, room, &mut timeline, gaps);

@@ -6,7 +6,7 @@
 //!
 //! Format 6 put a [notice](TimelineEvent::late_notice) there instead.
 
-use std::ops::Bound::Excluded;
+use std::{collections::HashMap, ops::Bound::Excluded, sync::Arc};
 
 use halyard_model::{CommitNo, Cursor, Event, Format, RoomCommit, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
@@ -15,8 +15,8 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
 use crate::{events, timeline::place_of, totals};
 
-/// The messages that were sent to us too late for sync, under the commit that listed them. Unlike
-/// history, they are pushed and bridged.
+/// The messages that were sent to us too late for sync, and the late [erasures], under the commit that
+/// listed them. Unlike history, they are pushed and bridged.
 const NEWS: Table<(OwnedRoomId, CommitNo, i64), Vec<OwnedEventId>> = Table::new(TableNo::LateNews);
 /// Its rows have this index, which is after the commit's gap and before its own events.
 const INDEX: i64 = -1;
@@ -41,6 +41,25 @@ pub fn announce(
     if !news.is_empty() {
         NEWS.put(txn, (&body.room, THIS_COMMIT, INDEX), &news);
     }
+}
+
+/// The late redactions that erase something which we have held. Any device may have that, wherever they
+/// are listed. Ask before they take effect.
+pub fn erasures(
+    rows: &Rows,
+    room: &RoomId,
+    timeline: &[TimelineEvent],
+    redacted: &[Arc<Event>],
+) -> Vec<OwnedEventId> {
+    let late = timeline.iter().filter(|it| it.backfill).map(|it| &it.event);
+    let by_target =
+        HashMap::<_, _>::from_iter(late.filter_map(|it| Some((it.redacts.as_ref()?, &it.id))));
+    let erasure = |pruned: &Arc<Event>| {
+        let redaction = *by_target.get(&pruned.id)?;
+        let held = events::event_if_held(rows, room, &pruned.id)?;
+        (held.content != pruned.content).then(|| redaction.clone())
+    };
+    redacted.iter().filter_map(erasure).collect()
 }
 
 /// That of the commit which is being made.

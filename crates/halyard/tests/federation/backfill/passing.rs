@@ -7,7 +7,7 @@ use halyard_sim::{Dialect, Draft, Method, Syncer, Topology, escape, kill};
 use nix::{sys::signal::Signal, unistd::Pid};
 use serde_json::json;
 
-use super::{chat, history, leave, redaction};
+use super::{chat, history, leave, reading::bodies, redaction};
 use crate::{FAY, NED, Stage};
 
 async fn is_limited(syncer: &mut Syncer, room: &str) -> Result<bool> {
@@ -166,5 +166,56 @@ async fn only_an_empty_page_has_no_end() -> Result<()> {
         let last = s.alice.get(&format!("{path}&from={end}")).await?;
         assert_eq!((&last["chunk"], last.get("end")), (&json!([]), None));
     }
+    Ok(())
+}
+
+/// `oops <- redaction <- next`. A device may hold the text whether or not it has passed the hole.
+#[tokio::test]
+async fn a_redaction_that_fills_a_hole_makes_the_next_sync_limited() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for is_passed in [true, false] {
+        let parents = if is_passed { vec![s.base.clone()] } else { Vec::new() };
+        let oops = s.far.send(&s.room, Draft::message(FAY, "oops").after(parents)).await?;
+        let late = s.withheld(redaction(FAY, &oops), &oops).await?;
+        s.far.set_hidden(&s.room, &late, true)?;
+        s.far.send(&s.room, Draft::message(FAY, "next").after([&late])).await?;
+        if is_passed {
+            assert_eq!(history(&s.alice, &s.room, 10).await?, ["oops", "next"]);
+        }
+        let mut syncer = s.alice.syncer(Dialect::StateAfter, false);
+        syncer.sync().await?;
+        s.far.deliver(&s.room, &[&late]).await?;
+        assert_eq!(s.shown(&oops).await?["content"], json!({}));
+        assert!(is_limited(&mut syncer, &s.room).await?, "passed: {is_passed}");
+    }
+    Ok(())
+}
+
+/// `emptied <- missed <- next`, where `next` comes while a page to the end waits for the content of `emptied`.
+#[tokio::test]
+async fn a_page_that_asks_an_author_passes_no_hole_that_opens_meanwhile() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let emptied = s.withheld(Draft::message(NED, "emptied"), &s.base).await?;
+    let missed = s.withheld(Draft::message(FAY, "missed"), &emptied).await?;
+    [&emptied, &missed].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, true))?;
+    let mut copy = s.json(&emptied).await?;
+    copy["content"] = json!({});
+    s.far.transaction(vec![copy], Vec::new()).await?;
+    s.far.set_hidden(&s.room, &emptied, false)?;
+
+    let path = format!("/rooms/{}/messages?dir=f&limit=50", escape(&s.room));
+    let asked = s.near.hold_answer("/event/");
+    let meanwhile = async {
+        let _answer = asked.await?;
+        s.far.send(&s.room, Draft::message(FAY, "next").after([&missed])).await
+    };
+    let (page, _) = tokio::try_join!(s.alice.get(&path), meanwhile)?;
+    s.far.set_hidden(&s.room, &missed, false)?;
+    let from = escape(page["end"].as_str().unwrap_or_default());
+    let rest = s.alice.get(&format!("{path}&from={from}")).await?;
+    // On a busy machine the page gives up on the author, and has that message empty.
+    let mut read = [bodies(&page["chunk"]), bodies(&rest["chunk"])].concat();
+    read.retain(|body| body != "emptied");
+    assert_eq!(read, ["missed", "next"]);
     Ok(())
 }

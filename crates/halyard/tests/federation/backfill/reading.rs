@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use super::{chat, history};
 use crate::{FAY, NED, Stage};
 
-fn bodies(events: &Value) -> Vec<String> {
+pub fn bodies(events: &Value) -> Vec<String> {
     let events = events.as_array().into_iter().flatten();
     events.filter_map(|event| event["content"]["body"].as_str().map(Into::into)).collect()
 }

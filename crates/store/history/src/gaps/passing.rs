@@ -50,9 +50,12 @@ pub(super) fn is_behind_readers(
     missing: &[MissingEvent],
     slots: &Slots,
 ) -> bool {
-    // A redaction that erases what a client may hold is never late. The others wait for their
-    // targets, so ordinary backfill lists them behind its reader, who sees the target redacted.
-    let listed = timeline.iter().filter(|it| it.backfill && it.event.redacts.is_none());
+    // A redaction waits for its target, so ordinary backfill lists it behind its reader, who then sees
+    // that target redacted.
+    let comes_with_target = |target: &OwnedEventId| listing(rows, room, target).is_none();
+    let listed = timeline
+        .iter()
+        .filter(|it| it.backfill && !it.event.redacts.as_ref().is_some_and(comes_with_target));
     let listed = listed.map(|it| &it.event.id).filter(|id| listing(rows, room, id).is_none());
     let orphans = missing.iter().map(|it| &it.cited_by).filter(|id| slots.contains_key(id));
     let floor = purging::floor(rows, room);
