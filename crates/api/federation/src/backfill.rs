@@ -97,7 +97,9 @@ pub async fn fetch_event(services: &Services, room: &RoomId, event: &EventId) ->
     let (end, events) = (services.read(query).await?.ok_or_else(nothing)?, [event.to_owned()]);
     let mut servers = likeliest_servers(services, room).await?;
     servers.truncate(MAX_SERVERS_AN_EVENT);
-    let end = Moment { origin_server_ts: end.origin_server_ts + CLOCK_SKEW_MS, ..end };
+    // At the greatest depth only its date tells it from news.
+    let skew_ms = if end.depth < Moment::GREATEST_DEPTH { CLOCK_SKEW_MS } else { 0 };
+    let end = Moment { origin_server_ts: end.origin_server_ts + skew_ms, ..end };
     let asking = ask_in_turn(services, room, servers, &events, Some(end));
     timeout(MAX_TIME_AN_EVENT, asking).await.map_err(|_| nothing())?.map(drop)
 }

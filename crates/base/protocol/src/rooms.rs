@@ -264,9 +264,18 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// Anyone in a room can raise its depth to this, where all later events stay.
+    pub const GREATEST_DEPTH: u64 = (1 << 53) - 1;
+
+    /// Every ancestor of an event of this depth is less deep than the result.
+    pub fn above_ancestors(depth: u64) -> u64 {
+        if depth < Self::GREATEST_DEPTH { depth } else { u64::MAX }
+    }
+
     /// A liar can lower the depth of events that are built on its own, but not their timestamps.
     pub fn precedes(self, other: Self) -> bool {
-        self.depth < other.depth && self.origin_server_ts < other.origin_server_ts
+        self.depth < Self::above_ancestors(other.depth)
+            && self.origin_server_ts < other.origin_server_ts
     }
 }
 

@@ -11,8 +11,11 @@ mod reading;
 
 use std::time::Duration;
 
-use anyhow::Result;
-use halyard_sim::{Device, Dialect, Draft, Launch, Method, Remotes, Topology, escape};
+use anyhow::{Context, Result};
+use halyard_model::now_ms;
+use halyard_sim::{
+    Device, Dialect, Draft, Launch, Method, RemoteServer, Remotes, Topology, escape,
+};
 use serde_json::json;
 
 use crate::{FAY, NED, Stage};
@@ -50,6 +53,16 @@ async fn chat(s: &Stage, room: &str, prefix: &str, count: usize) -> Result<Vec<S
         s.far.build(room, Draft::message(FAY, body)).await?;
     }
     Ok(bodies)
+}
+
+/// Waits until the clock has passed the date of the room's only tip, and returns that. The simulator dates
+/// each event after the last, and so runs ahead. History that is dated after our join looks like a message
+/// that crossed it.
+async fn catch_up(remote: &RemoteServer, room: &str) -> Result<u64> {
+    let tip = json!(remote.pdu(room, &remote.tips(room)?[0]).await?.json);
+    let written_ms = tip["origin_server_ts"].as_u64().context("the tip has no date")?;
+    crate::eventually("the clock catches up", || now_ms() > written_ms).await?;
+    Ok(written_ms)
 }
 
 /// Our server's last member leaves, and the far server has heard of it.

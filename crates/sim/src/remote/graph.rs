@@ -212,7 +212,7 @@ impl Graph {
             "content": draft.content,
             "prev_events": parents,
             "auth_events": auth_events,
-            "depth": draft.depth.unwrap_or(depth + 1),
+            "depth": draft.depth.unwrap_or((depth + 1).min(ruma::UInt::MAX.into())),
             "origin_server_ts": draft.timestamp.unwrap_or(self.last_timestamp),
         });
         if let Some(key) = &draft.state_key {

@@ -193,6 +193,7 @@ impl<'a> Graph<'a> {
         self.settle()?;
         self.keep_chain_near_current();
         let failed_sticky = self.judge_sticky_again();
+        self.put_parents_first();
         self.keep_news_behind_holes();
         self.note_doubts();
         self.seal_turn();

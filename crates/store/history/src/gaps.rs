@@ -46,6 +46,7 @@ use std::collections::{HashMap, HashSet};
 
 use halyard_model::{CommitNo, Event, GapChanges, LateEvent, MissingEvent, Tally, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use halyard_protocol::rooms::Moment;
 use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 
 use self::{dates::Dates, readers::Rebase, slot::Slot};
@@ -134,6 +135,7 @@ fn choose_slots<'a>(
     let (mut open, written) = (holes::deepest_of_each_gap(rows, room), written_ms(late));
     let mut dates = Dates::new(rows, server_name, room);
     let depth = missing.iter().filter(|it| live.contains(&it.cited_by)).map(|it| it.depth).max();
+    let depth = depth.map(Moment::above_ancestors);
     let (slot, seen_ms) = (Slot::end_of_gap(THIS_COMMIT), u64::MAX);
     open.extend(depth.map(|depth| holes::Deepest { slot, depth, seen_ms }));
     let (mut slots, mut earliest_children) = (Slots::new(), Slots::new());
@@ -161,7 +163,11 @@ fn choose_slots<'a>(
                     && (slot.commit >= last_gap || dates.allow_guess(slot.commit, written_ms))
             });
             let ceiling = known.into_iter().chain(hole.map(|hole| hole.slot)).min()?;
-            Some(Slot::between(floor, ceiling, event.depth))
+            Some(Slot::between(
+                floor,
+                ceiling,
+                Moment { depth: event.depth, origin_server_ts: written_ms },
+            ))
         };
         let slot =
             from(earliest, &mut dates).and_then(|slot| match dates.spare(slot, written_ms) {

@@ -76,7 +76,10 @@ impl Timeline {
             scanned += stretch.events.len();
             for placed in stretch.events {
                 let placed = placed.for_viewer(viewer);
-                let (gap, event) = (placed.entry.gap, &placed.shown.event);
+                // Sync shows no late event, so it ends there and leaves that to paging.
+                let gap = placed.entry.gap
+                    || placed.entry.event.backfill && viewer.can_see(&placed.entry);
+                let event = &placed.shown.event;
                 bytes_scanned += event.bytes();
                 let is_early = Some(placed.entry.cursor.position) < arrived;
                 unseen += usize::from(is_early && !viewer.can_see(&placed.entry));

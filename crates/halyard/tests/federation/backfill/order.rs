@@ -1,13 +1,14 @@
 //! Parents are listed before their children, in whatever order they come.
 
 use anyhow::Result;
-use halyard_sim::{Draft, Topology, escape};
+use halyard_sim::{Dialect, Draft, Topology, escape};
 use serde_json::json;
 
 use super::{
-    chat, history,
+    catch_up, chat, history,
     keyless::{Outage, history_of},
-    leave,
+    leave, page_back,
+    reading::bodies,
 };
 use crate::{FAY, NED, Stage};
 
@@ -161,5 +162,90 @@ async fn what_precedes_a_dead_servers_event_on_one_side_of_a_fork_follows_the_fo
     let mut all = history(&s.alice, &room, 100).await?;
     all[1..3].sort();
     assert_eq!(all, ["early", "aside", "question", "merged"]);
+    Ok(())
+}
+
+/// `old <- {messages <- join, late} <- merge`, where nobody has paged back when the merge comes. In the
+/// second room, all of that has the greatest depth.
+#[tokio::test]
+async fn an_old_message_is_no_news_when_a_lagging_server_builds_on_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for depth in [None, Some((1 << 53) - 1)] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        let say = |body: &str| Draft { depth, ..Draft::message(FAY, body) };
+        let (mut said, mut ids) = (Vec::from_iter((0..150).map(|it| it.to_string())), Vec::new());
+        for body in &said {
+            ids.push(s.far.build(&room, say(body)).await?);
+        }
+        catch_up(&s.far, &room).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        let mut syncer = s.alice.syncer(Dialect::StateAfter, false);
+        syncer.sync().await?;
+        s.far.build(&room, say("late").after([&ids[20]])).await?;
+        s.far.send(&room, say("merge")).await?;
+
+        let synced = &syncer.sync().await?["rooms"]["join"][&room];
+        assert_eq!(bodies(&synced["timeline"]["events"]), ["late", "merge"], "{depth:?}");
+        assert_eq!(synced["unread_notifications"]["notification_count"], 2, "{depth:?}");
+        said.extend(["late".into(), "merge".into()]);
+        assert_eq!(history(&s.alice, &room, 100).await?, said, "{depth:?}");
+    }
+    Ok(())
+}
+
+/// `base <- {one <- two <- three, kick <- messages <- join} <- merge`, where `two` is by the kicked Ned.
+/// It is older than our join, so it is listed, but not as news.
+#[tokio::test]
+async fn a_sync_passes_over_no_late_event_in_the_middle_of_a_commit() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    let base = s.near.build(&room, Draft::join(NED)).await?;
+    s.far.build(&room, Draft::member(FAY, NED, "leave")).await?;
+    chat(&s, &room, "talk", 5).await?;
+    let timestamp = Some(catch_up(&s.far, &room).await?);
+    s.alice.join_via(&room, s.far.name()).await?;
+    let mut syncer = s.alice.syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+    assert_eq!(history(&s.alice, &room, 100).await?.len(), 5);
+    let mut last = base;
+    for (server, sender, body) in
+        [(&s.far, FAY, "one"), (&s.near, NED, "two"), (&s.far, FAY, "three")]
+    {
+        let draft = Draft { timestamp, ..Draft::message(sender, body) };
+        last = server.build(&room, draft.after([last])).await?;
+    }
+    s.far.send(&room, Draft::message(FAY, "merge")).await?;
+
+    let timeline = &syncer.sync().await?["rooms"]["join"][&room]["timeline"];
+    let from = timeline["prev_batch"].as_str().map(Into::into);
+    let held = [page_back(&s.alice, &room, "limit=100", from).await?, bodies(&timeline["events"])];
+    assert_eq!(timeline["limited"], true);
+    assert_eq!(held.concat()[5..], ["one", "two", "three", "merge"]);
+    Ok(())
+}
+
+/// `welcome <- {question, aside} <- answer <- last`, where Dan's question and answer wait for his key, and
+/// the question comes second. Nobody has `aside`.
+#[tokio::test]
+async fn messages_that_waited_for_one_key_are_listed_parents_first() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.stranger.withhold_keys(true);
+    s.stranger.build(&room, Draft::join(DAN)).await?;
+    chat(&s, &room, "hello", 1).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    history(&s.alice, &room, 100).await?;
+    let welcome = s.far.send(&room, Draft::message(FAY, "welcome")).await?;
+    let question = s.stranger.build(&room, Draft::message(DAN, "question")).await?;
+    let aside = s.far.build(&room, Draft::message(FAY, "aside").after([welcome])).await?;
+    [&question, &aside].into_iter().try_for_each(|id| s.far.set_hidden(&room, id, true))?;
+    s.stranger.build(&room, Draft::message(DAN, "answer")).await?;
+    s.far.send(&room, Draft::message(FAY, "last")).await?;
+    s.far.set_hidden(&room, &question, false)?;
+    assert_eq!(history(&s.alice, &room, 100).await?, ["hello0", "welcome", "last"]);
+
+    s.stranger.withhold_keys(false);
+    let listed = history_of(&s.alice, &room, 5).await?;
+    assert_eq!(listed, ["hello0", "welcome", "question", "answer", "last"]);
     Ok(())
 }

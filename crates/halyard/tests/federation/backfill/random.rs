@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
-use halyard_model::now_ms;
 use halyard_sim::{Device, Dialect, Draft, Launch, Remotes, Syncer, Topology, escape};
 use rand::{
     RngExt, SeedableRng,
@@ -149,11 +148,8 @@ impl<'a> Play<'a> {
         for _ in 0..self.rng.random_range(0..12) {
             self.write(0).await?;
         }
-        let merge = far.build(&self.room, Draft::message(FAY, "merge")).await?;
-        // The simulator dates each event after the last, and so runs ahead. History that is dated after
-        // the join looks like a message that crossed it, while what links the two is withheld.
-        let merged_ms = json!(far.pdu(&self.room, &merge).await?.json)["origin_server_ts"].as_u64();
-        crate::eventually("the clock catches up", || Some(now_ms()) > merged_ms).await?;
+        far.build(&self.room, Draft::message(FAY, "merge")).await?;
+        super::catch_up(far, &self.room).await?;
         self.alice.join_via(&self.room, far.name()).await?;
         self.events.push(far.send(&self.room, Draft::message(FAY, "welcome")).await?);
         self.sync().await?;

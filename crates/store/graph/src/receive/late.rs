@@ -8,7 +8,7 @@ use std::{cell::OnceCell, collections::HashSet, sync::Arc};
 use halyard_model::{GapChanges, LateEvent, MissingEvent};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, events::TimelineEventType};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     EventNo, Graph, Marks, Node,
@@ -53,18 +53,51 @@ impl Graph<'_> {
         }
     }
 
-    /// What was written before our join is no news, unless news that comes with it builds on it.
+    /// What was written before our join is no news, unless news that comes with it builds on it and it is
+    /// no ancestor of that join. A lagging server may build on any old event. A redaction of what devices
+    /// have synced is synced too.
     pub(super) fn keep_replays_from_sync(&mut self, joined_at: &OnceCell<JoinedAt>) {
-        let mut built_on = HashSet::new();
+        let (mut built_on, missing_depth) = (HashSet::new(), OnceCell::new());
         for index in (0..self.placed.len()).rev() {
             let event = self.node(self.placed[index].event);
             let is_live = self.placed[index].shown == Shown::Live;
             let is_replay =
                 || self.is_past(&event) && self.was_written_before_our_join(&event, joined_at);
-            if built_on.contains(event.id()) || is_live && !is_replay() {
+            // The missing parent would lie between the two.
+            let is_side = || {
+                event.pdu.fields.depth + 1 >= *missing_depth.get_or_init(|| self.missing_depth())
+            };
+            let is_of_a_stay = |target: &Node| target.states.is_some() && !self.is_past(target);
+            if is_live && !is_replay() || built_on.contains(event.id()) && is_side() {
                 built_on.extend(event.pdu.references().cloned());
-            } else if is_live && !self.erases_earlier_event(&event) {
+            } else if is_live && !self.erased_earlier(&event).is_some_and(|it| is_of_a_stay(&it)) {
                 self.placed[index].shown = Shown::Late(None);
+            }
+        }
+    }
+
+    /// Moves each placement that is not live before those of its descendants. A review, a released
+    /// redaction and a soft failure that is taken back all list events in the order of their arrival.
+    pub(crate) fn put_parents_first(&mut self) {
+        if !self.placed.iter().any(|it| matches!(it.shown, Shown::Late(_))) {
+            return;
+        }
+        let last = FxHashMap::from_iter(self.placed.iter().zip(0..).map(|(it, at)| (it.event, at)));
+        let mut placed = Vec::from_iter(std::mem::take(&mut self.placed).into_iter().map(Some));
+        let mut pending = Vec::from_iter((0..placed.len()).rev().map(|at| (at, false)));
+        let mut is_met = vec![false; placed.len()];
+        while let Some((at, follows_parents)) = pending.pop() {
+            if follows_parents {
+                self.placed.extend(placed[at].take());
+            } else if !std::mem::replace(&mut is_met[at], true) {
+                pending.push((at, true));
+                let event = placed[at].as_ref().map(|it| self.node(it.event));
+                let parents =
+                    event.iter().flat_map(|it| self.parents_of(it, |no| last.contains_key(&no)));
+                let parents = parents.filter_map(|id| last.get(&self.number(&id)?).copied());
+                let is_movable =
+                    |at: &usize| placed[*at].as_ref().is_some_and(|it| it.shown != Shown::Live);
+                pending.extend(parents.filter(is_movable).map(|at| (at, false)));
             }
         }
     }
@@ -106,9 +139,12 @@ impl Graph<'_> {
 
     /// A device may hold the target, and need never page to where this would be listed.
     pub(super) fn erases_earlier_event(&self, event: &Node) -> bool {
+        self.erased_earlier(event).is_some()
+    }
+
+    fn erased_earlier(&self, event: &Node) -> Option<Arc<Node>> {
         let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
-        target
-            .is_some_and(|it| it.no <= self.last_event_at_start && it.redacted_by == Some(event.no))
+        target.filter(|it| it.no <= self.last_event_at_start && it.redacted_by == Some(event.no))
     }
 
     /// What an event references, and what a state claimed for it adds to current state. A state of
@@ -214,15 +250,19 @@ impl Graph<'_> {
         GapChanges { is_join: self.has_rejoined, ..gaps }
     }
 
-    /// Hidden parents that are `described` too stand for their own ancestors.
-    fn describe_late(&self, event: &Node, described: &HashSet<EventNo>) -> LateEvent {
+    /// An event's parents, and those of the hidden ones. One that `is_known` stands for its own ancestors.
+    fn parents_of(&self, event: &Node, is_known: impl Fn(EventNo) -> bool) -> Vec<OwnedEventId> {
         let mut parents = event.pdu.fields.prev_events.clone();
         for next in 0..MAX_HIDDEN_PASSED {
             let Some(id) = parents.get(next) else { break };
-            let hidden =
-                self.find(id).filter(|it| may_be_hidden(it) && !described.contains(&it.no));
+            let hidden = self.find(id).filter(|it| may_be_hidden(it) && !is_known(it.no));
             parents.extend(hidden.iter().flat_map(|it| it.pdu.fields.prev_events.clone()));
         }
+        parents
+    }
+
+    fn describe_late(&self, event: &Node, described: &HashSet<EventNo>) -> LateEvent {
+        let parents = self.parents_of(event, |no| described.contains(&no));
         LateEvent {
             id: event.id().clone(),
             depth: event.pdu.fields.depth,

@@ -8,7 +8,7 @@ use std::{
 use halyard_identity::{named, rules_of};
 use halyard_model::{Json, MEMBER, SignedEvent, StateKey};
 use halyard_protocol::{
-    rooms::{Draft, ReceiveEvents, Received, Source},
+    rooms::{Draft, Moment, ReceiveEvents, Received, Source},
     unchecked::{Credit, Unchecked},
 };
 use ruma::{
@@ -310,7 +310,7 @@ impl History {
         ts: u64,
     ) -> SignedEvent {
         let depths = parents.iter().map(|parent| self.entry(parent).node.pdu.fields.depth);
-        let depth = depths.max().unwrap_or(0) + 1;
+        let depth = (depths.max().unwrap_or(0) + 1).min(Moment::GREATEST_DEPTH);
         unsigned_event(&self.rules, Some(&self.room), draft, Place { parents, auth, depth, ts })
     }
 

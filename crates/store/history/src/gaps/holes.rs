@@ -5,7 +5,10 @@ use std::ops::Bound::Excluded;
 
 use halyard_model::{CommitNo, Cursor, Result, now_ms};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
-use halyard_protocol::gaps::{Hole, ReadHoles};
+use halyard_protocol::{
+    gaps::{Hole, ReadHoles},
+    rooms::Moment,
+};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
@@ -126,7 +129,7 @@ pub(super) fn deepest_of_each_gap(rows: &Rows, room: &RoomId) -> Vec<Deepest> {
     let deepest = gaps.into_iter().filter_map(|(_, holes)| holes.max_by_key(|(_, depth)| *depth));
     let dated = |(slot, depth): (Slot, u64)| Deepest {
         slot,
-        depth,
+        depth: Moment::above_ancestors(depth),
         seen_ms: date_of(rows, room, slot.commit).unwrap_or(u64::MAX),
     };
     deepest.take(MAX_GAPS_COMPARED).map(dated).collect()
@@ -136,7 +139,7 @@ pub(super) fn deepest_of_each_gap(rows: &Rows, room: &RoomId) -> Vec<Deepest> {
 pub fn missing_depth(rows: &Rows, room: &RoomId, event: Option<&EventId>) -> u64 {
     let last = event.and_then(|id| listing(rows, room, id)).map_or(THIS_COMMIT, |it| it.commit);
     let holes = HOLES.range(rows, (room, CommitNo(0))..=(room, last)).rev();
-    holes.take(MAX_HOLES_READ).map(|row| row.value).max().unwrap_or(0)
+    holes.take(MAX_HOLES_READ).map(|row| row.value).max().map_or(0, Moment::above_ancestors)
 }
 
 /// An event that we lack, in history that is not purged.

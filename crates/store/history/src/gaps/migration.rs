@@ -5,6 +5,7 @@ use std::collections::HashMap;
 
 use halyard_model::{CommitNo, Cursor, LateEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use halyard_protocol::rooms::Moment;
 use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +33,8 @@ pub fn record_hole(
 ) {
     if let Some(place) = nearest.iter().find_map(|id| listing(txn, room, id)) {
         let end = Slot::end_of_gap(place.commit);
-        holes::open(txn, room, parent, Slot::between(None, end, depth), depth);
+        let slot = Slot::between(None, end, Moment { depth, origin_server_ts: 0 });
+        holes::open(txn, room, parent, slot, depth);
     }
 }
 
@@ -86,7 +88,11 @@ impl Refiling {
                     self.gaps.iter().copied().chain(open.iter().map(|it| (it.slot, it.depth)));
                 let deeper = gaps.filter(|it| it.1 > depth && Some(it.0) > floor);
                 let gap = deeper.map(|(slot, _)| slot.commit).fold(commit, CommitNo::min);
-                let slot = Slot::between(floor, Slot::end_of_gap(gap), depth);
+                let slot = Slot::between(
+                    floor,
+                    Slot::end_of_gap(gap),
+                    Moment { depth, origin_server_ts: 0 },
+                );
 
                 let mut stored = events::indexed(txn, room, id);
                 timeline::drop_relation(txn, room, &stored);

@@ -11,6 +11,7 @@ use halyard_protocol::{
     errands::{Errand, Task},
     gaps::{AdoptSides, EVENTS_AN_ERRAND, Hole, ReadDueHoles, ReadHoles},
     history::ReadTimeline,
+    rooms::Moment,
 };
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -83,7 +84,8 @@ pub fn read_due(
     let first_join = read_timeline(view, first)?.entries.pop().map(|entry| entry.cursor.position);
     let first_join = purged_from(view, &room).map_or(first_join, |first| view.position_of(first));
     let depth = read(server, view, &room, |graph| Ok(graph.missing_depth()))?.unwrap_or(0);
-    let goal = presumed_from(view, &room, depth.saturating_sub(EVENTS_AN_ERRAND)).next();
+    let least = depth.min(Moment::GREATEST_DEPTH).saturating_sub(EVENTS_AN_ERRAND);
+    let goal = presumed_from(view, &room, least).next();
     let all = ReadHoles {
         room: room.clone(),
         after,
@@ -94,7 +96,8 @@ pub fn read_due(
     };
     let mut holes = read_holes(view, all)?;
     holes.retain(|hole| {
-        Some(hole.cursor.position) > first_join || goal.as_ref().is_some_and(|it| hole.depth > it.0)
+        Some(hole.cursor.position) > first_join
+            || goal.as_ref().is_some_and(|it| Moment::above_ancestors(hole.depth) > it.0)
     });
     Ok(holes)
 }

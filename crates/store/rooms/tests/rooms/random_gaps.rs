@@ -387,6 +387,21 @@ impl Play {
         self.page_from(&hole, Source::Backfill);
         Some(())
     }
+
+    /// Fills every hole. Returns whether each event then follows its ancestors.
+    fn ends_in_order(&mut self, seed: u64) -> bool {
+        while self.fill_a_hole().is_some() {}
+        let (history, listed) = (&self.scene.history, self.scene.all_listed());
+        let places = HashMap::<_, _>::from_iter(listed.iter().zip(1..));
+        let mut latest_ancestors = HashMap::new();
+        history.events.iter().all(|id| {
+            let latest = history.references(id).map(|it| latest_ancestors[it]).max().unwrap_or(0);
+            let is_redaction = history.signed(id).pdu.as_str().contains("m.room.redaction");
+            assert!(places.contains_key(id) || self.lacks(id) || is_redaction, "seed {seed}: {id}");
+            latest_ancestors.insert(id, places.get(id).copied().unwrap_or(latest));
+            places.get(id).is_none_or(|place| *place > latest)
+        })
+    }
 }
 
 /// In odd seeds the other servers' clocks are half a minute fast.
@@ -408,19 +423,41 @@ fn parents_precede_children_however_many_holes_a_transaction_leaves() {
                 play.fill_a_hole();
             }
         }
-        while play.fill_a_hole().is_some() {}
-
-        let (history, listed) = (&play.scene.history, play.scene.all_listed());
-        let places = HashMap::<_, _>::from_iter(listed.iter().zip(1..));
-        let mut latest_ancestors = HashMap::new();
-        for id in &history.events {
-            let latest = history.references(id).map(|it| latest_ancestors[it]).max().unwrap_or(0);
-            let is_redaction = history.signed(id).pdu.as_str().contains("m.room.redaction");
-            assert!(places.contains_key(id) || play.lacks(id) || is_redaction, "seed {seed}: {id}");
-            faults.extend(places.get(id).filter(|place| **place <= latest).map(|_| seed));
-            latest_ancestors.insert(id, places.get(id).copied().unwrap_or(latest));
-        }
+        faults.extend((!play.ends_in_order(seed)).then_some(seed));
     }
-    faults.dedup();
+    assert!(faults.is_empty(), "an event precedes its ancestor in the seeds {faults:?}");
+}
+
+/// Each lagging server's event comes as a walk brings it: with its parent, and the state before that. In
+/// odd seeds the room has the greatest depth.
+#[test]
+fn parents_precede_children_whichever_old_events_lagging_servers_build_on() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    let mut faults = Vec::new();
+    for seed in 0..seeds {
+        let mut play = Play::new(seed);
+        let (since, mut dates) = (play.scene.history.events.len(), now_ms() - 1_000..);
+        let depth = if seed % 2 == 1 { Moment::GREATEST_DEPTH } else { since as u64 + 1 };
+        play.scene.history.append_at_depth(message(BOB, "first"), depth);
+        for ts in dates.by_ref().take(play.rng.random_range(5..30)) {
+            play.write(since, ts);
+        }
+        let old = play.scene.history.events[since..].to_vec();
+        let mut last =
+            play.scene.history.append_dated(member(ANN, ANN, "join"), dates.next().unwrap());
+        play.scene.receive(play.scene.history.join(&last));
+        for ts in dates.step_by(2).take(4) {
+            let (parent, history) = (old.choose(&mut play.rng).unwrap(), &mut play.scene.history);
+            let late = history.add_dated(&[parent], message(BOB, "late"), ts);
+            last = history.add_dated(&[&last, &late], message(BOB, "merge"), ts + 1);
+            let mut page = vec![parent.clone(), late, last.clone()];
+            page.retain(|id| play.lacks(id));
+            play.give(&page, Source::Transaction);
+            if play.rng.random_bool(0.3) {
+                play.fill_a_hole();
+            }
+        }
+        faults.extend((!play.ends_in_order(seed)).then_some(seed));
+    }
     assert!(faults.is_empty(), "an event precedes its ancestor in the seeds {faults:?}");
 }
