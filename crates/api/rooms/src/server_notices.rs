@@ -9,7 +9,7 @@ use halyard_protocol::{
     accounts::{AccountFacts, DescribeAccounts, GetAccountData, SetAccountData, name_in_use},
     history::RoomOf,
     operating::SendNotice,
-    rooms::{Draft, ImportRoom, SendEvent},
+    rooms::{Draft, ImportRoom, SendEvent, SendEvents},
     sign_on::{CreateAccountFor, ExternalId},
 };
 use ruma::{
@@ -42,11 +42,21 @@ pub async fn send_notice(services: &Services, notice: SendNotice) -> Result<Owne
     if sender.user == user {
         return Err(Error::not_found(format!("{user} sends the notices")));
     }
-    let room = room_for(services, &sender, account).await?;
-    tag(services, &user, &room).await?;
-    let draft = Draft { sender: sender.user, kind, state_key, content };
+    let draft = Draft { sender: sender.user.clone(), kind, state_key, content };
     let transaction = Some(Transaction { device: "NOTICES".into(), id });
-    services.cluster.write(SendEvent { transaction, ..SendEvent::new(room, draft) }).await
+    let (room, entry) = room_for(services, &sender, account).await?;
+    let send = SendEvent { transaction, ..SendEvent::new(room.clone(), draft) };
+    // Nobody knocks here, so this passes only as a repeat, which must undo no leave and no tag.
+    let repeat = SendEvent { target_is: vec![Membership::Knock], ..send.clone() };
+    match services.cluster.write(repeat).await {
+        Err(error) if error.is_refusal() => {}
+        first => return first,
+    }
+    if !entry.is_empty() {
+        services.cluster.write(SendEvents::new(room.clone(), entry)).await?;
+    }
+    tag(services, &user, &room).await?;
+    services.cluster.write(send).await
 }
 
 async fn facts(services: &Services, user: &UserId) -> Result<Option<AccountFacts>> {
@@ -85,12 +95,12 @@ async fn sender(services: &Services) -> Result<AccountFacts> {
     Err(Error::forbidden("Every name that could send notices is taken"))
 }
 
-/// The user is joined to it afterwards, also if they had left.
+/// With the events that bring the user back, if they have left it.
 async fn room_for(
     services: &Services,
     sender: &AccountFacts,
     to: AccountFacts,
-) -> Result<OwnedRoomId> {
+) -> Result<(OwnedRoomId, Vec<Draft>)> {
     let mut request = Request::new();
     (request.name, request.preset) = (Some(NAME.into()), Some(RoomPreset::PrivateChat));
     // Whatever goes into the first event must stay, or each user would get a second room.
@@ -118,11 +128,7 @@ async fn room_for(
     let standing = services.read(RoomOf { room: room.clone(), user: to.user.clone() }).await?;
     match standing.map(|it| it.membership()) {
         Some(Some(Membership::Join)) => {}
-        Some(_) => {
-            for draft in entry {
-                services.cluster.write(SendEvent::new(room.clone(), draft)).await?;
-            }
-        }
+        Some(_) => return Ok((room, entry.into())),
         None => {
             let drafts = [new_room.drafts(join(sender).content, None)?, entry.into()].concat();
             let version = new_room.version;
@@ -130,7 +136,7 @@ async fn room_for(
             services.cluster.import(vec![import]).await?.remove(0)?;
         }
     }
-    Ok(room)
+    Ok((room, Vec::new()))
 }
 
 /// Clients put such a room in a section of its own.

@@ -1,10 +1,12 @@
 //! What a server's admin can do in a room, by acting as its local members. The room's own rules still hold.
 
+use futures::try_join;
 use halyard_http::Ctx;
-use halyard_model::{Error, Event, Json, Membership, Result, StateKey};
+use halyard_model::{Error, Event, Json, MEMBER, Membership, Result, StateKey};
 use halyard_protocol::{
-    history::{ReadState, RoomOf},
-    rooms::{Draft, SendEvent},
+    finding::ReadBans,
+    history::{ReadState, RoomOf, State},
+    rooms::{Draft, SendEvents, Settings},
 };
 use halyard_rules::Powers;
 use ruma::{
@@ -24,9 +26,8 @@ async fn membership(ctx: &Ctx, room: &RoomId, user: &UserId) -> Result<Option<Me
     Ok(standing.and_then(|it| it.membership()))
 }
 
-async fn invite(ctx: &Ctx, room: &RoomId, sender: &UserId, target: &UserId) -> Result<()> {
-    let invite = MemberChange { target, ..MemberChange::own(sender, Membership::Invite, None) };
-    ctx.cluster.write(SendEvent::new(room.into(), invite.draft(ctx).await?)).await.map(drop)
+async fn invite(ctx: &Ctx, sender: &UserId, target: &UserId) -> Result<Draft> {
+    MemberChange { target, ..MemberChange::own(sender, Membership::Invite, None) }.draft(ctx).await
 }
 
 /// Joins a local user to a room. If that takes an invite, `admin` must be able to give one.
@@ -41,27 +42,29 @@ pub async fn force_join(
     if membership(ctx, &room, user).await? == Some(Membership::Join) {
         return Ok(room);
     }
-    let join = || change(ctx, &room, MemberChange::own(user, Membership::Join, None), via.clone());
-    match join().await {
+    let join = || MemberChange::own(user, Membership::Join, None);
+    match change(ctx, &room, join(), via).await {
         Err(Error::Refused { status: 403, .. })
             if membership(ctx, &room, admin).await? == Some(Membership::Join) =>
         {
-            invite(ctx, &room, admin, user).await?;
-            join().await?;
+            let drafts = vec![invite(ctx, admin, user).await?, join().draft(ctx).await?];
+            ctx.cluster.write(SendEvents::new(room.clone(), drafts)).await?;
         }
         joined => joined?,
     }
     Ok(room)
 }
 
-/// Has the most powerful local member give a local user their own level, and invite them.
+/// Has the most powerful local member give a local user their own level, and invite them. It does
+/// both or neither, and is [overtaken](halyard_protocol::Disorder) if the levels change meanwhile.
 pub async fn make_room_admin(ctx: &Ctx, user: &UserId, room: OwnedRoomOrAliasId) -> Result<()> {
     let (room, _) = locate(ctx, room, Vec::new()).await?;
     let log = ctx.feed.fresh().await?;
     let keys = ["m.room.create", POWER_LEVELS].map(|kind| StateKey::new(kind, "")).into();
     let (at, non_members, deleted) = (log.position, false, false);
     let query = ReadState { room: room.clone(), at, non_members, members: true, keys, deleted };
-    let state = ctx.cluster.read(&log, query).await?.events;
+    let bans = ctx.cluster.read(&log, ReadBans { room: room.clone() });
+    let (State { events: state, .. }, (_, as_of)) = try_join!(ctx.cluster.read(&log, query), bans)?;
     let setting = |kind: &str| state.iter().find(|event| event.kind == kind).cloned();
     let powers =
         Powers::in_state(setting).ok_or_else(|| Error::not_found("There is no such room"))?;
@@ -88,6 +91,10 @@ pub async fn make_room_admin(ctx: &Ctx, user: &UserId, room: OwnedRoomOrAliasId)
         // A creator's level cannot be given. This is enough for all that the room's levels name.
         _ => stored.as_ref().and_then(highest_number).unwrap_or(0).max(100),
     };
+    let mut drafts = Vec::new();
+    if !matches!(membership(ctx, &room, user).await?, Some(Membership::Join | Membership::Invite)) {
+        drafts.push(invite(ctx, giver, user).await?);
+    }
     if powers.of(user.as_str()) < UserPowerLevel::Int(ruma::Int::new_saturating(level)) {
         let mut content = stored.unwrap_or_else(|| match powers.of(giver.as_str()) {
             UserPowerLevel::Int(_) => json!({ "users": { giver.as_str(): level } }),
@@ -95,13 +102,10 @@ pub async fn make_room_admin(ctx: &Ctx, user: &UserId, room: OwnedRoomOrAliasId)
         });
         content["users"][user.as_str()] = level.into();
         let (sender, kind, state_key) = (giver.clone(), POWER_LEVELS.into(), Some(String::new()));
-        let draft = Draft { sender, kind, state_key, content: Json::of(&content) };
-        ctx.cluster.write(SendEvent::new(room.clone(), draft)).await?;
+        drafts.push(Draft { sender, kind, state_key, content: Json::of(&content) });
     }
-    match membership(ctx, &room, user).await? {
-        Some(Membership::Join | Membership::Invite) => Ok(()),
-        _ => invite(ctx, &room, giver, user).await,
-    }
+    let expects = Some(Settings { kinds: vec![POWER_LEVELS.into(), MEMBER.into()], as_of });
+    ctx.cluster.write(SendEvents { expects, ..SendEvents::new(room, drafts) }).await
 }
 
 fn highest_number(value: &Value) -> Option<i64> {

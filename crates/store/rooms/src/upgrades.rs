@@ -2,28 +2,23 @@
 
 use halyard_accounts::FollowUpgrade;
 use halyard_graph::Server;
-use halyard_history::{have_changed, setting};
+use halyard_history::setting;
 use halyard_model::{Delta, Json, Membership, Result};
 use halyard_partition::Txn;
 use halyard_protocol::{
-    Disorder,
     rooms::{Draft, SendEvents},
     upgrades::ReplaceRoom,
 };
 use ruma::{OwnedRoomId, RoomId, ServerName};
 use serde_json::{Value, json};
 
-use crate::{commands, order};
+use crate::commands;
 
 const CREATE: &str = "m.room.create";
 const POWER_LEVELS: &str = "m.room.power_levels";
 
 pub fn replace(server: &Server, txn: &mut Txn, command: ReplaceRoom) -> Result<()> {
     let ReplaceRoom { room, tombstone, clears_alias, expects } = command;
-    order::of_draft(txn, &tombstone)?;
-    if have_changed(txn, &room, &expects) {
-        return Disorder::Overtaken.refuse();
-    }
     let draft = |kind: &str, content| Draft {
         kind: kind.into(),
         content: Json::of(&content),
@@ -31,8 +26,8 @@ pub fn replace(server: &Server, txn: &mut Txn, command: ReplaceRoom) -> Result<(
     };
     let alias = clears_alias.then(|| draft("m.room.canonical_alias", json!({})));
     let levels = draft(POWER_LEVELS, closed(setting(txn, &room, POWER_LEVELS)));
-    let if_allowed = alias.into_iter().chain([levels]).collect();
-    let events = SendEvents { if_allowed, ..SendEvents::new(room, vec![tombstone]) };
+    let (drafts, if_allowed) = (vec![tombstone], alias.into_iter().chain([levels]).collect());
+    let events = SendEvents { room, drafts, if_allowed, expects: Some(expects) };
     commands::send_events(server, txn, events)
 }
 
