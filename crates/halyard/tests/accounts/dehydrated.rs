@@ -71,6 +71,23 @@ async fn a_dehydrated_device_collects_messages_for_the_next_login() -> Result<()
 }
 
 #[tokio::test]
+async fn a_retry_brings_back_no_device_that_has_ended_since() -> Result<()> {
+    let Stage { ann, bob, .. } = &Stage::new().await?;
+    for id in ["first", "second", "first"] {
+        ann.put(PATH, dehydrated(ann, id)).await?;
+    }
+    assert_eq!(with_keys(bob, ann).await?, ["second"]);
+    ann.call(Method::DELETE, PATH, None).await?;
+    ann.put(PATH, dehydrated(ann, "second")).await?;
+    assert_eq!(with_keys(bob, ann).await?, [""; 0]);
+    let mut anew = dehydrated(ann, "first");
+    anew["device_data"]["device_pickle"] = "other keys".into();
+    ann.put(PATH, anew).await?;
+    assert_eq!(with_keys(bob, ann).await?, ["first"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn there_is_one_at_most_and_a_refused_one_replaces_nothing() -> Result<()> {
     let Stage { server, ann, bob, .. } = &Stage::new().await?;
     for id in ["first", "second"] {

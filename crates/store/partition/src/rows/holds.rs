@@ -62,7 +62,7 @@ impl TableNo {
             Lives | Spellings | Inboxes | Acknowledged | MailCounts | Deliveries | DataRevisions |
             DataContents | DataByCommit | Filters | DataKib | Backups | BackupKeys |
             RegistrationTokens | Admitted | Sharers | CheckingCopies | Pushers | PushKeys |
-            PushProgress | PushMarks | PushersByShard | DehydratedDevices |
+            PushProgress | PushMarks | PushersByShard | DehydratedDevices | PastDehydrations |
             CursorEpochs | Retold | Copies | ErasedAccounts | WrittenBytes | FollowedUpgrades |
             FetchedBytes |
             AccountWatches | DelayedEvents | PendingDelays | SpentDelays | DelayPrivileges |

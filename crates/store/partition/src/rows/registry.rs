@@ -156,6 +156,7 @@ pub enum TableNo {
     ProfileChanges = 115,
     ProfileFields = 1463,
     DehydratedDevices = 1581,
+    PastDehydrations = 1701,
     LastUses = 1255,
     DevicesByShard = 1411,
     Locked = 116,

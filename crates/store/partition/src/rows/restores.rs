@@ -67,6 +67,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             EventGrounds, Revisits, Reviews, AwaitedKeys, WaitingJoins, Outsets, Handshakes,
             EarlyReceipts, ProfileChanges, KeyStreams, KeyCounts, OneTimeKeys, OneTimeKeysSeen,
             FallbackKeys, SigningKeys, SignedMasterKeys, OneTimeKeysReplaced, Inboxes, Acknowledged,
+            PastDehydrations,
             MailCounts, Deliveries, DataRevisions, DataContents, DataByCommit, DataKib, Backups,
             BackupKeys, Aliases, AliasesByRoom, CheckingCopies, Pushers, PushKeys, CursorEpochs,
             PushProgress, PushMarks, PushersByShard,
