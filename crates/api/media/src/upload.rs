@@ -13,7 +13,7 @@ use halyard_http::{ApiError, Client, Ctx, JsonReply, Routes, access_token};
 use halyard_model::{Error, Format, Result, now_ms};
 use halyard_protocol::{
     accounts::{CountUpload, RefundUpload},
-    files::FileKey,
+    files::{FileKey, LEAST_COUNTED_BYTES, NoteUpload},
 };
 use http::{
     HeaderValue,
@@ -40,8 +40,6 @@ use crate::{
     media_store::{self, MediaStore, already_uploaded},
 };
 
-/// So that a quota also bounds the number of files.
-const LEAST_COUNTED_BYTES: u64 = 16 << 10;
 /// An older node would not take the file for an address that this one had reserved.
 const RESERVING_SINCE: Format = Format(7);
 const RESERVED_FOR_MS: u64 = 24 * 3_600_000;
@@ -173,7 +171,15 @@ async fn upload(
     let path = media_store::path(&id, None);
     if is_reserved {
         // After a failure it stays counted, since another attempt may share the count.
-        store.put_once(&path, &label, file).await?;
+        let stored = store.put_once(&path, &label, file).await;
+        // Of several attempts the largest is listed by now, which need not be the one that was stored.
+        if (stored.is_ok() || stored == Err(already_uploaded()))
+            && let Some(file) = store.file(&id).await?
+        {
+            let upload = file.label.upload(&id, file.length);
+            ctx.cluster.write(NoteUpload { user, upload }).await?;
+        }
+        stored?;
     } else if let Err(error) = store.put(&path, &label, file).await {
         ctx.cluster.write(RefundUpload { user, id: id.to_string(), bytes }).await?;
         return Err(error);

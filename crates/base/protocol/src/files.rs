@@ -19,7 +19,10 @@ pub struct Upload {
     pub name: Option<String>,
 }
 
-/// Lists a file that was moved in, and is counted already.
+/// So that a quota also bounds the number of files.
+pub const LEAST_COUNTED_BYTES: u64 = 16 << 10;
+
+/// Lists a file as it is stored. It is counted already, and what a larger attempt added is taken back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteUpload {
     pub user: OwnedUserId,

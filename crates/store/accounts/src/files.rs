@@ -6,7 +6,9 @@ use halyard_model::{Error, Hint, Result};
 use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     accounts::{CountUpload, HasUploads, RefundUpload},
-    files::{ListUploads, Mark, MarkFile, Marking, NoteUpload, ReadMarks, Upload},
+    files::{
+        LEAST_COUNTED_BYTES, ListUploads, Mark, MarkFile, Marking, NoteUpload, ReadMarks, Upload,
+    },
     moving::Unmark,
 };
 use ruma::{OwnedUserId, UserId};
@@ -32,6 +34,12 @@ pub fn register(builder: &mut Builder) {
             Ok(())
         })
         .command(|txn, NoteUpload { user, upload }| {
+            let counted = UPLOADS.get(txn, (&user, &upload.id)).map_or(0, |it| it.bytes);
+            let excess = counted.saturating_sub(upload.bytes.max(LEAST_COUNTED_BYTES));
+            if excess > 0 {
+                let total = uploaded_bytes(txn, &user).saturating_sub(excess);
+                UPLOADED_BYTES.put(txn, &user, &total);
+            }
             UPLOADS.put(txn, (&user, &upload.id), &upload);
             Ok(())
         })
