@@ -56,7 +56,7 @@ pub struct Site {
     post: Option<&'static Post>,
 }
 
-/// Reads the secrets. There is no site unless something needs a browser.
+/// Reads the secrets. There is no site unless something may need a browser.
 pub fn open(
     settings: &Settings,
     public_url: Option<String>,
@@ -66,7 +66,7 @@ pub fn open(
 ) -> Result<(SignOn, Option<Site>)> {
     let is_https = public_url.as_ref().is_some_and(|url| url.starts_with("https:"));
     let has_oauth = settings.oauth.unwrap_or(is_https);
-    let site = (has_oauth || settings.needs_pages() || post.is_some()).then(|| {
+    let site = (has_oauth || is_https || settings.needs_pages() || post.is_some()).then(|| {
         let public_url = public_url.context("[sign_on] needs `public_url`")?;
         let mut site = Site { public_url, has_oauth, providers: Vec::new(), post };
         for provider in &settings.providers {
@@ -112,15 +112,16 @@ impl Site {
             serve!(GET "{LINK_PATH}", Browser, mail::open_link);
             serve!(POST "{LINK_PATH}", Browser, mail::use_link);
         }
+        // Sessions outlast `oauth = false`, and their clients know the issuer.
+        serve!(GET "/.well-known/oauth-authorization-server{PREFIX}", Program, oauth::metadata);
+        serve!(GET "{PREFIX}/.well-known/openid-configuration", Program, oauth::metadata);
+        serve!(GET "{PREFIX}/keys", Program, oauth::keys);
+        serve!(POST "{PREFIX}/token", Program, oauth::token);
+        serve!(POST "{PREFIX}/revoke", Program, oauth::revoke);
         if site.has_oauth {
             serve!(GET "/_matrix/client/v1/auth_metadata", Program, oauth::metadata);
             serve!(GET "/_matrix/client/unstable/org.matrix.msc2965/auth_metadata", Program, oauth::metadata);
-            serve!(GET "/.well-known/oauth-authorization-server{PREFIX}", Program, oauth::metadata);
-            serve!(GET "{PREFIX}/.well-known/openid-configuration", Program, oauth::metadata);
-            serve!(GET "{PREFIX}/keys", Program, oauth::keys);
             serve!(POST "{PREFIX}/register", Program, clients::register);
-            serve!(POST "{PREFIX}/token", Program, oauth::token);
-            serve!(POST "{PREFIX}/revoke", Program, oauth::revoke);
             serve!(POST "{PREFIX}/device", Program, device_grant::begin);
             serve!(GET "{PREFIX}/authorize", Browser, code_grant::begin);
             serve!(GET "{PREFIX}/link", Browser, device_grant::link);
