@@ -287,7 +287,11 @@ impl Inbox {
     }
 
     fn forget_upto(&mut self, upto: Position) {
-        while let Some(message) = self.kept.pop_front_if(|message| message.position <= upto) {
+        self.forget_while(|message| message.position <= upto);
+    }
+
+    fn forget_while(&mut self, goes: impl Fn(&At<ToDeviceMessage>) -> bool) {
+        while let Some(message) = self.kept.pop_front_if(|message| goes(message)) {
             self.stored = At { position: message.position, value: message.value.number };
         }
     }
@@ -295,10 +299,8 @@ impl Inbox {
     /// Notes that the device holds every message up to `cursor`. Returns whether that is news,
     /// and the store may have something to delete.
     pub fn acknowledge(&mut self, cursor: u64) -> bool {
-        let kept = &mut self.kept;
-        let before = kept.len();
-        while kept.pop_front_if(|message| message.value.number <= cursor).is_some() {}
-        let is_news = cursor > self.acknowledged && (self.stored.value > 0 || kept.len() < before);
+        self.forget_while(|message| message.value.number <= cursor);
+        let is_news = cursor > self.acknowledged && self.stored.value > 0;
         self.acknowledged = self.acknowledged.max(cursor);
         is_news
     }
@@ -353,5 +355,22 @@ mod tests {
             matches!(account.device(&ids[0]).unwrap().inbox.owed(Position(2)), Owed::Here(_))
         };
         assert_eq!([is_kept(1, 1000), is_kept(2, 60_000)], [true, false]);
+    }
+
+    #[test]
+    fn a_copy_passes_an_acknowledgement_on_until_the_store_has_deleted_the_message() {
+        let (user, id) = (ruma::user_id!("@ann:a"), OwnedDeviceId::from("D"));
+        let mut account = Account::new(user, Position(0), accounts::Account::default());
+        let session = Session { device: id.clone(), token_hash: [1; 32] };
+        account.take_in(user, Position(1), &AccountChange::SessionStarted(session));
+        let message = ToDeviceMessage { number: 7, event: Json::of(&"x") };
+        account.take_in(user, Position(2), &AccountChange::ToDevice(id.clone(), message));
+        let is_news_to_a_copy = |account: &Account| {
+            let mut copy = Account::new(user, Position(2), account.copy());
+            copy.device(&id).unwrap().inbox.acknowledge(7)
+        };
+        assert!(account.device(&id).unwrap().inbox.acknowledge(7) && is_news_to_a_copy(&account));
+        account.device(&id).unwrap().inbox.note_deletion(7);
+        assert!(!is_news_to_a_copy(&account));
     }
 }
