@@ -35,7 +35,7 @@ pub const WRITER_BYTES: usize = 32 << 20;
 /// A merge holds up all of a store's other indexing, so larger segments stay as they are.
 const MOST_EVENTS_MERGED: usize = 250_000;
 /// As often as a replica rewrites its rows.
-const SCRUB_PERIOD: Duration = DAY.saturating_mul(4);
+pub const SCRUB_PERIOD: Duration = DAY.saturating_mul(4);
 
 type Marks = FxHashMap<OwnedRoomId, Mark>;
 

@@ -26,7 +26,7 @@ use tokio::{
 
 use crate::{
     background::in_background,
-    index::{self, Index, Snapshot, WRITER_BYTES},
+    index::{self, Index, SCRUB_PERIOD, Snapshot, WRITER_BYTES},
 };
 
 /// For how long one step reads rows.
@@ -88,6 +88,7 @@ pub struct Upkeep {
     stage: Stage,
     /// The commit at which the last sweep began, and when.
     swept: Option<(CommitNo, WallTime)>,
+    short_of_room_since: Option<WallTime>,
 }
 
 #[derive(Default)]
@@ -113,7 +114,7 @@ impl Upkeep {
     }
 
     /// Returns false if the disk has too little to spare.
-    fn open(&mut self, folder: &Path, log: &Frontier, spare_bytes: u64) -> Result<bool> {
+    pub fn open(&mut self, folder: &Path, log: &Frontier, spare_bytes: u64) -> Result<bool> {
         if self.index.as_ref().is_none_or(|index| !index.is_of(log)) {
             *self = Self::default();
             self.index = Some(Index::open(folder, log)?);
@@ -121,8 +122,13 @@ impl Upkeep {
         let index = self.index.as_ref().expect("it was just opened");
         // A merge needs room for what it replaces.
         let has_room = spare_bytes >= index.bytes() + WRITER_BYTES as u64;
+        let since = self.short_of_room_since.unwrap_or_else(WallTime::now);
+        self.short_of_room_since = (!has_room).then_some(since);
         // The index gives way to the rows, and keeps no deleted words for lack of room.
-        if !has_room && index.rooms() > 0 && (spare_bytes == 0 || index.may_be_scrubbed()) {
+        let had_none = self.swept.is_some() && !index.has_deletions();
+        let is_overdue =
+            index.may_be_scrubbed() && (!had_none || since.is_older_than(SCRUB_PERIOD));
+        if !has_room && index.rooms() > 0 && (spare_bytes == 0 || is_overdue) {
             *self = Self::default();
             index::delete(folder)?;
         }
@@ -144,7 +150,7 @@ impl Upkeep {
         update.commit()
     }
 
-    fn sweep(&mut self, view: &View) -> Result<()> {
+    pub fn sweep(&mut self, view: &View) -> Result<()> {
         let (Some(index), began) = (&mut self.index, Instant::now()) else { return Ok(()) };
         let mut done = match take(&mut self.stage) {
             Stage::Resting => {

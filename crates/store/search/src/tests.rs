@@ -360,3 +360,18 @@ fn an_index_that_is_damaged_or_of_another_history_is_made_again() {
         assert_eq!(scene.find("hello"), [&*said]);
     }
 }
+
+#[test]
+fn an_old_index_outlasts_a_shortage_of_room_for_four_days() {
+    let (mut scene, folder) = (Scene::new(), TempDir::new().unwrap());
+    scene.send(message("needle"));
+    let (mut upkeep, log) = (crate::keeper::Upkeep::default(), log(0, scene.partition.position()));
+    assert!(upkeep.open(folder.path(), &log, u64::MAX).unwrap());
+    upkeep.sweep(&scene.view()).unwrap();
+    for (day, is_kept) in [(5, true), (8, true), (10, false)] {
+        fail::cfg("erasure.days_ahead", &format!("return({day})")).unwrap();
+        assert!(!upkeep.open(folder.path(), &log, 1).unwrap());
+        assert_eq!(folder.path().exists(), is_kept, "on day {day}");
+    }
+    fail::remove("erasure.days_ahead");
+}
