@@ -34,8 +34,10 @@ impl Failure {
     }
 }
 
+/// No answer of a bridge's is a bare string or number.
 fn is_json(body: &[u8]) -> bool {
-    serde_json::from_slice::<IgnoredAny>(body).is_ok()
+    matches!(body.trim_ascii_start(), [b'{' | b'[', ..])
+        && serde_json::from_slice::<IgnoredAny>(body).is_ok()
 }
 
 impl fmt::Display for Failure {
