@@ -1,0 +1,30 @@
+"""When two users stop sharing a room, each is told that the other is offline (presence.md).
+
+Bob's device sleeps while Ann leaves and the server restarts. With `--control` it does not restart.
+"""
+
+import asyncio
+
+from cases import CONTROL, run
+from ops import in_room
+from screens import Screen, present, together
+
+
+async def case() -> str | None:
+    async with present() as site:
+        ann, bob = await site.user("ann"), await site.user("bob")
+        room = await together(bob, ann)
+        anns, bobs = Screen(ann).start(), Screen(bob).start()
+        await bobs.must_show(ann.user, presence="online")
+        bobs.stop()
+        anns.stop()
+        await ann.must("POST", in_room(room, "leave"), {})
+        await asyncio.sleep(5)
+        if not CONTROL:
+            await site.stop("node-1")
+            site.start()
+            await site.in_order()
+        return None if await bobs.start().comes_to_show(ann.user, 45, presence="offline") else "Bob's device shows her online"
+
+
+run(case)
