@@ -4,12 +4,15 @@
 //! Each request is tried with the partitions full from its first write on, then from its second, and
 //! so on. That is a failpoint, which is changed from inside a process, so the server runs in this one.
 
-use std::{collections::BTreeSet, path::Path, time::Duration};
+use std::{collections::BTreeSet, path::Path, pin::pin, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Parser;
 use halyard::local::{ServeArgs, serve};
-use halyard_sim::{Device, Homeserver, Launch, Method, Reply, Topology, escape, free_address};
+use halyard_sim::{
+    Device, Homeserver, Launch, Method, RemoteServer, Remotes, Reply, Topology, escape,
+    free_address,
+};
 use serde_json::{Value, json};
 use tokio::{
     process::Command,
@@ -32,7 +35,10 @@ async fn a_status_tells_the_truth_whichever_write_is_refused() -> Result<()> {
     let (mut launch, listen) = (Launch::new("", Topology::Serve), free_address()?);
     launch.flags.push(format!("--peer=push.test=http://{}", free_address()?));
     let server = Homeserver::new(&launch.server_name, &[format!("http://{listen}")])?;
-    let folder = tempfile::tempdir()?;
+    let (folder, remotes) = (tempfile::tempdir()?, Remotes::start(&["far.test"]).await?);
+    launch.flags.extend(remotes.peers().iter().map(|peer| format!("--peer={peer}")));
+    remotes.connect(&server);
+    let far = &remotes.servers()[0];
     let stories = async {
         while !server.is_healthy().await {
             sleep(Duration::from_millis(50)).await;
@@ -40,8 +46,11 @@ async fn a_status_tells_the_truth_whichever_write_is_refused() -> Result<()> {
         let (ann, bob) = (server.register("ann").await?, server.register("bob").await?);
         sweep(&[429, 503, 200], |nth, taken| a_phone_changes_hands(&ann, &bob, nth, taken)).await?;
         sweep(&[429, 200], |nth, taken| a_public_room_is_made(&server, nth, taken)).await?;
+        sweep(&[429, 503, 200], |_, taken| a_far_room_is_joined(&bob, far, taken)).await?;
+        sweep(&[429, 503, 200], |nth, taken| a_far_user_is_invited(&bob, far, nth, taken)).await?;
         make_admin(folder.path(), "ann").await?;
-        sweep(&[503, 200], |nth, taken| an_admin_changes_a_profile(&ann, &bob, nth, taken)).await
+        sweep(&[429, 503, 200], |nth, taken| an_admin_changes_a_profile(&ann, &bob, nth, taken))
+            .await
     };
     // The first word, `serve`, passes for the program's name.
     let Serve { args } = Serve::parse_from(launch.arguments(folder.path(), listen));
@@ -117,6 +126,45 @@ async fn a_public_room_is_made(server: &Homeserver, nth: u32, taken: u32) -> Res
         assert_eq!(listing["visibility"], "public");
     } else if reply.status == 429 {
         assert_eq!(maker.get("/joined_rooms").await?["joined_rooms"], json!([]));
+    }
+    Ok(reply.status)
+}
+
+async fn a_far_room_is_joined(user: &Device, far: &RemoteServer, taken: u32) -> Result<u16> {
+    let room = far.create_room(&far.user("fay"), "11", "public")?;
+    let (tips, path) = (far.tips(&room)?, format!("/join/{}?via={}", escape(&room), far.name()));
+    let status = post_until_full(user, &path, &json!({}), taken).await?.status;
+    assert!(status != 429 || far.tips(&room)? == tips, "the host has a join that got 429");
+    Ok(status)
+}
+
+/// An invite that their server has signed, and that the room then lacks, is taken back.
+async fn a_far_user_is_invited(
+    user: &Device,
+    far: &RemoteServer,
+    nth: u32,
+    taken: u32,
+) -> Result<u16> {
+    let (room, invitee) = (user.create_room(json!({})).await?, far.user(&format!("guest-{nth}")));
+    // A room's id has a sign before it, and nothing else that a path would escape.
+    let (mut asked, body) = (far.hold_answer(&room[1..]), json!({ "user_id": invitee }));
+    let path = format!("/rooms/{}/invite", escape(&room));
+    let mut inviting = pin!(post_until_full(user, &path, &body, taken));
+    let (reply, was_signed) = tokio::select! {
+        reply = &mut inviting => (reply?, false),
+        held = &mut asked => {
+            drop(held);
+            (inviting.await?, true)
+        }
+    };
+    assert!(reply.status != 429 || !was_signed, "their server has an invite that got 429");
+    let is_withdrawn = || {
+        let is_hers =
+            |it: &Value| it["state_key"] == invitee && it["content"]["membership"] == "leave";
+        far.received_pdus().iter().any(|pdu| is_hers(&json!(pdu.json)))
+    };
+    while reply.status == 503 && was_signed && !is_withdrawn() {
+        sleep(Duration::from_millis(50)).await;
     }
     Ok(reply.status)
 }

@@ -234,7 +234,7 @@ async fn delete(ctx: Ctx, user: OwnedUserId, version: &str, scope: BackupScope) 
     let delete = DeleteBackupKeys { user, version: number(version)?, scope };
     let (mut backup, mut is_done) = ctx.cluster.write(delete.clone()).await?;
     while !is_done {
-        (backup, is_done) = ctx.cluster.write(delete.clone()).await.map_err(Error::in_doubt)?;
+        (backup, is_done) = ctx.cluster.write(delete.clone()).await?;
     }
     Ok(totals(&backup))
 }

@@ -173,9 +173,9 @@ async fn create(
         && created.as_ref().is_err_and(Error::is_refusal)
     {
         let refund = RefundRegistrationToken { token_hash: token_hash(token), user: user.clone() };
-        services.cluster.write(refund).await.map_err(Error::in_doubt)?;
+        services.cluster.write(refund).await?;
     }
-    created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
+    created?;
     Ok(attempt.answer(Proof { user, checked }))
 }
 

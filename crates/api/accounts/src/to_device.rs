@@ -87,17 +87,11 @@ pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> 
 }
 
 async fn deliver_to(services: &Services, user: OwnedUserId, mut left: Vec<Delivery>) -> Result<()> {
-    let mut has_begun = false;
     while !left.is_empty() {
         // A message to all of a user's devices is stored once for each.
-        let finished = async {
-            services.quotas.require_share_left(&services.cluster, user.as_str())?;
-            let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
-            services.cluster.write(command).await
-        };
-        let finished = finished.await;
-        left.drain(..finished.map_err(|error| if has_begun { error.in_doubt() } else { error })?);
-        has_begun = true;
+        services.quotas.require_share_left(&services.cluster, user.as_str())?;
+        let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
+        left.drain(..services.cluster.write(command).await?);
     }
     Ok(())
 }
@@ -183,9 +177,7 @@ async fn send(
             edu: Json::of(&Edu::DirectToDevice(batch(part, messages))),
         }));
     }
-    let has_parts = local.len() + queued.len() > 1;
-    let sent = try_join(deliver(&ctx, vec![batch(0, local)]), write_all(&ctx, queued)).await;
-    sent.map_err(|error| if has_parts { error.in_doubt() } else { error })?;
+    try_join(deliver(&ctx, vec![batch(0, local)]), write_all(&ctx, queued)).await?;
     Ok(send::v3::Response::new())
 }
 

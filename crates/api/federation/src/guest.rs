@@ -64,7 +64,7 @@ pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerNa
         let joined = first_success(servers, |server| guest.join(&handshake, server)).await;
         handshake.end(joined).await
     });
-    tokio::spawn(paid_by(Some(payer), joining)).await.map_err(Error::unavailable)?
+    halyard_cluster::effects::to_the_end(paid_by(Some(payer), joining)).await
 }
 
 pub async fn knock(

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use halyard_http::{ApiResult, Ctx, Services, Signed};
 use halyard_identity::{Object, named, rules_of};
 use halyard_model::{Error, Json, Membership, Result};
@@ -22,7 +23,7 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     preview,
@@ -30,6 +31,10 @@ use crate::{
     standing::{Answer, Question},
     watched::{ask_soon, contacts},
 };
+
+const FIRST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const WITHDRAWN_WITHIN: Duration = Duration::from_secs(3600);
 
 /// Invites the remote user whom `draft` names.
 pub async fn invite(services: &Services, room: &RoomId, draft: Draft) -> Result<OwnedEventId> {
@@ -51,7 +56,22 @@ pub async fn withdraw(
 ) -> Result<()> {
     let invite = named(&pdu.parse().map_err(Error::bad_json)?, &rules_of(version)?)?.id;
     let (room, inviter, invitee) = (room.into(), draft.sender.clone(), invitee(draft)?);
-    services.cluster.write(WithdrawInvite { room, invite, inviter, invitee }).await
+    let (cluster, command) =
+        (services.cluster.clone(), WithdrawInvite { room, invite, inviter, invitee });
+    let is_owed = |outcome: &Result<()>| outcome.as_ref().is_err_and(|it| !it.is_refusal());
+    let outcome = cluster.write(command.clone()).await;
+    // What has kept the invite out of the room may keep this out too, for a while.
+    if is_owed(&outcome) {
+        let repeating = async move {
+            let mut pause = FIRST_PAUSE;
+            while is_owed(&cluster.write(command.clone()).await) {
+                sleep(pause).await;
+                pause = LONGEST_PAUSE.min(pause * 2);
+            }
+        };
+        services.cluster.network().spawn(timeout(WITHDRAWN_WITHIN, repeating).map(drop));
+    }
+    outcome
 }
 
 pub fn invitee(draft: &Draft) -> Result<OwnedUserId> {

@@ -46,7 +46,11 @@ impl ApiError {
         hung_up: impl Future<Output = ()>,
     ) -> Refusal {
         let is_soft_logout = matches!(&self, Self::Standard(error) if error.is_soft_logout());
-        let refusal = match self {
+        let told = match self {
+            Self::Standard(error) => halyard_cluster::effects::as_told(error).into(),
+            detailed => detailed,
+        };
+        let refusal = match told {
             Self::Detailed(status, body) => Refusal { status, retry_after_s: None, body },
             Self::Standard(Error::Refused { status, code, message }) => Refusal {
                 status: StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST),

@@ -68,10 +68,29 @@ pub struct PreviewRanges {
     pub denied: Vec<IpNetwork>,
 }
 
+impl PreviewRanges {
+    pub fn allows(&self, address: IpAddr) -> bool {
+        is_in(&self.allowed, address)
+    }
+
+    pub fn denies(&self, address: IpAddr) -> bool {
+        is_in(&self.denied, address)
+    }
+}
+
 impl Settings {
     pub fn is_proxy(&self, address: IpAddr) -> bool {
-        self.trusted_proxies.iter().any(|range| range.contains(address.to_canonical()))
+        is_in(&self.trusted_proxies, address)
     }
+}
+
+/// An IPv4 address or range that is written as IPv6 counts as IPv4. So `::/0` holds none of them.
+fn is_in(ranges: &[IpNetwork], address: IpAddr) -> bool {
+    let as_ipv4 = |range: &IpNetwork| {
+        let IpNetwork::V6(range) = range else { return None };
+        IpNetwork::new(range.ip().to_ipv4_mapped()?.into(), range.prefix().checked_sub(96)?).ok()
+    };
+    ranges.iter().any(|range| as_ipv4(range).unwrap_or(*range).contains(address.to_canonical()))
 }
 
 impl Services {

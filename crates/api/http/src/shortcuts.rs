@@ -109,10 +109,13 @@ impl Call<'_> {
         if shortcut.is_signal && ctx.cluster.network().meter().read().busy < GATHERS_UNTIL_BUSY {
             ctx.cluster.gather(SIGNALS_GATHER).await;
         }
-        let answer = match (shortcut.handle)(ctx.clone(), self.incoming).await {
-            Ok(body) => Ok(body),
-            Err(error) => Err(Box::pin(error.into_refusal_by(arrived, hung_up)).await),
-        };
+        let answering = halyard_cluster::effects::of_request(async {
+            match (shortcut.handle)(ctx.clone(), self.incoming).await {
+                Ok(body) => Ok(body),
+                Err(error) => Err(Box::pin(error.into_refusal_by(arrived, hung_up)).await),
+            }
+        });
+        let answer = answering.await;
         shortcut.tally.time(arrived.elapsed());
         shortcut.tally.count(answer.as_ref().map_or_else(|it| it.status, |_| StatusCode::OK));
         answer

@@ -16,9 +16,7 @@ use std::{fmt::Display, num::NonZeroUsize, str::FromStr};
 use axum::response::Response;
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::Cluster;
-use halyard_http::{
-    ApiError, ApiResult, Client, Ctx, JsonReply, Reply, Routes, Undecoded, endpoint,
-};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Reply, Routes, Undecoded, endpoint};
 use halyard_media::Media;
 use halyard_model::{Error, Result};
 use halyard_protocol::{Owned, Query, files::Mark, files::Marking, listing::Window, reports::Kind};
@@ -153,13 +151,7 @@ fn mount<R: IncomingRequest + Send + 'static>(
             let path = if path.ends_with("{token}") { path } else { request.uri.path() };
             tracing::info!(%admin, method = %R::METHOD, path, "an admin asks for a change");
         }
-        match handler(Call { ctx, media, admin, request }).await {
-            // Many changes are several writes, and a 429 would say that none was made.
-            Err(ApiError::Standard(error)) if R::METHOD != Method::GET => {
-                Err(error.in_doubt().into())
-            }
-            answer => answer.map(Replied),
-        }
+        handler(Call { ctx, media, admin, request }).await.map(Replied)
     })
 }
 

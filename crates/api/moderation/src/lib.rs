@@ -49,7 +49,7 @@ async fn in_order<T>(calls: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<
 
 async fn write_all<C: Command>(cluster: &Cluster, commands: Vec<C>) -> Result<Vec<C::Reply>> {
     let writes = Vec::from_iter(commands.into_iter().map(|each| cluster.write(each)));
-    in_order(writes).await.map_err(Error::in_doubt)
+    in_order(writes).await
 }
 
 pub async fn account(cluster: &Cluster, user: &UserId) -> Result<AccountFacts> {

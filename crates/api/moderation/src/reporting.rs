@@ -26,7 +26,7 @@ async fn file(ctx: &Ctx, report: Report) -> Result<()> {
     let (cluster, partition) = (&ctx.cluster, ctx.cluster.partition_of(REPORTS));
     match unless(|| cluster.is_down(partition), cluster.write(FileReport(report.clone()))).await {
         Some(filed) => filed,
-        None => cluster.write(FileReportLater(report)).await.map_err(Error::in_doubt),
+        None => cluster.write(FileReportLater(report)).await,
     }
 }
 

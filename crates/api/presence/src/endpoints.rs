@@ -75,7 +75,7 @@ async fn set(keeper: Option<&Keeper>, request: Client<set::Request>) -> ApiResul
         let data = AccountData { room: None, kind: PRESENCE_MESSAGE.into(), content };
         ctx.cluster.write(SetAccountData { user: user.clone(), data }).await?;
         // The next review reads the message from this worker's cache.
-        ctx.worker.pass_fence().await.map_err(Error::in_doubt)?;
+        ctx.worker.pass_fence().await?;
         circle.message = message;
     }
     let local = presence.local(&user);

@@ -4,7 +4,6 @@ use std::net::IpAddr;
 
 use halyard_http::PreviewRanges;
 use halyard_model::{Error, Result};
-use ipnetwork::IpNetwork;
 use url::{Host, Url};
 
 const LONGEST_URL: usize = 4096;
@@ -14,10 +13,7 @@ pub struct Guard(pub PreviewRanges);
 
 impl Guard {
     pub fn admits(&self, address: IpAddr) -> bool {
-        // An IPv4 address that is written as IPv6 is reached as IPv4, so only those ranges may allow it.
-        let is_in = |ranges: &[IpNetwork], it| ranges.iter().any(|range| range.contains(it));
-        let (PreviewRanges { allowed, denied }, reached) = (&self.0, address.to_canonical());
-        !is_in(denied, reached) && (halyard_peers::is_public(address) || is_in(allowed, reached))
+        !self.0.denies(address) && (halyard_peers::is_public(address) || self.0.allows(address))
     }
 
     /// A host name passes here. Its addresses are [judged](Self::admits) at each connection. The URL's
@@ -75,8 +71,10 @@ pub(crate) mod tests {
 
     #[test]
     fn an_allowed_range_opens_only_itself_and_a_denied_one_wins() {
-        let guard = guard(&["10.1.0.0/16", "::/0"], &["10.1.2.0/24", "172.32.0.0/16"]);
+        let denied = ["10.1.2.0/24", "172.32.0.0/16", "::ffff:10.1.3.0/120"];
+        let guard = guard(&["10.1.0.0/16", "::/0"], &denied);
         for (host, is_open) in [
+            ("10.1.3.1", false),
             ("10.1.1.1", true),
             ("[::ffff:10.1.1.1]", true),
             ("10.2.0.1", false),

@@ -56,7 +56,7 @@ async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response
     let pusher = Some((Pusher { device, settings, set_ts, since, cursor }, log.epoch));
     ctx.cluster.write(SetPusher { id: id.clone(), pusher }).await?;
     if !post.append {
-        take_from_others(&ctx, id).await.map_err(Error::in_doubt)?;
+        take_from_others(&ctx, id).await?;
     }
     Ok(set::Response::new())
 }

@@ -154,8 +154,8 @@ async fn is_as_made(
 async fn invite_remotes(services: &Services, room: &RoomId, invites: Vec<Draft>) -> Result<()> {
     for invite in invites {
         let Ok(Some(invitee)) = invitee(&invite) else { continue };
-        if member_event(services, room, invitee).await.map_err(Error::in_doubt)?.is_none() {
-            invite_or_keep_trying(services, room, invite).await.map_err(Error::in_doubt)?;
+        if member_event(services, room, invitee).await?.is_none() {
+            invite_or_keep_trying(services, room, invite).await?;
         }
     }
     Ok(())

@@ -91,7 +91,7 @@ async fn read_markers(ctx: Ctx, request: Client<marker::Request>) -> ApiResult<m
     let marks = marks
         .into_iter()
         .filter_map(|(kind, event)| Some(mark(&ctx, &body.room_id, &user, kind, event?, None)));
-    try_join_all(marks).await.map_err(|error| if has_parts { error.in_doubt() } else { error })?;
+    try_join_all(marks).await?;
     Ok(marker::Response::new())
 }
 

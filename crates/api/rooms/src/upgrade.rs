@@ -114,22 +114,18 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
         let under_way = UnderWay::begin(&ctx, old, &new, &user).await?;
         let replacing = async {
             ctx.cluster.write(create).await?;
-            let replaced = replace(&ctx, &under_way.0, &mut read, &creators, &rules, rounds);
-            replaced.await.map_err(Error::in_doubt)
+            replace(&ctx, &under_way.0, &mut read, &creators, &rules, rounds).await
         };
         match replacing.await {
             Ok(true) => {
-                complete(&ctx, &under_way.0).await.map_err(Error::in_doubt)?;
-                if move_reachable_addresses(&ctx, old, &new, &user)
-                    .await
-                    .map_err(Error::in_doubt)?
-                {
+                complete(&ctx, &under_way.0).await?;
+                if move_reachable_addresses(&ctx, old, &new, &user).await? {
                     under_way.end();
                 }
                 return Ok(Response::new(new));
             }
             Ok(false) => {
-                give_up(&ctx, &under_way.0).await.map_err(Error::in_doubt)?;
+                give_up(&ctx, &under_way.0).await?;
                 under_way.end();
             }
             Err(error) => {

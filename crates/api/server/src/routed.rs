@@ -32,7 +32,9 @@ pub async fn serve(
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
         request.extensions_mut().insert(connection);
-        server.router.clone().oneshot(request).inspect(|_| answered.notify_one())
+        let answering =
+            halyard_cluster::effects::of_request(server.router.clone().oneshot(request));
+        answering.inspect(|_| answered.notify_one())
     });
     let mut lent = Lent { socket, unsent: length.unwrap_or(u64::MAX), wants_next: false };
     let serving = http1::Builder::new()

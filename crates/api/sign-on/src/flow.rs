@@ -143,7 +143,7 @@ pub async fn step(visit: Visit) -> Result<Response> {
 
 /// A program or a proxy learns only from the status that the same form is worth sending again.
 pub fn problem(error: Error) -> (StatusCode, String) {
-    match error {
+    match halyard_cluster::effects::as_told(error) {
         Error::Refused { message, .. } => (StatusCode::OK, message),
         Error::Overloaded { .. } => {
             let text = "There have been too many attempts. Wait a little";

@@ -190,6 +190,7 @@ impl Cluster {
                 links.ask_leader(partition, write)
             })
         };
+        let step = crate::effects::Step::begin();
         let mut answer = attempt(false).await;
         if answer.is_shed {
             self.0.throttle.note_refusal(owning(), claim);
@@ -204,6 +205,10 @@ impl Cluster {
         if answer.has_strays && may_be_overturned {
             answer.reply = attempt(true).await.reply.map_err(Error::in_doubt);
         }
+        step.end(match &answer.reply {
+            Ok(reply) => C::is_effect(reply),
+            Err(error) => matches!(error, Error::Unavailable(_)),
+        });
         Ok(answer)
     }
 

@@ -10,6 +10,7 @@ mod bodies;
 mod bulk;
 pub mod calls;
 mod cluster;
+pub mod effects;
 mod exchange;
 mod feed;
 pub mod frontiers;

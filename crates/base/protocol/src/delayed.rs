@@ -116,7 +116,11 @@ pub struct ScheduleDelayed {
     pub sticky_ms: Option<u32>,
     pub privileges: Added<Privileges, 6>,
 }
-request!(Command ScheduleDelayed by id -> Scheduling);
+request!(Command ScheduleDelayed by id -> Scheduling {
+    fn is_effect(reply: &Scheduling) -> bool {
+        matches!(reply, Scheduling::Done)
+    }
+});
 
 /// What only a bridge's event has. Part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

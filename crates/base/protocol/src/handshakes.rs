@@ -58,7 +58,11 @@ pub struct BeginHandshake {
     pub cause: Cause,
     pub worker: String,
 }
-request!(Command BeginHandshake by id -> Begun);
+request!(Command BeginHandshake by id -> Begun {
+    fn is_effect(_: &Begun) -> bool {
+        false
+    }
+});
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Begun {
@@ -75,14 +79,22 @@ pub enum Begun {
 pub struct EndHandshake {
     pub id: HandshakeId,
 }
-request!(Command EndHandshake by id -> ());
+request!(Command EndHandshake by id -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+});
 
 /// By anyone else.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TakeOverHandshake {
     pub id: HandshakeId,
 }
-request!(Command TakeOverHandshake by id -> ());
+request!(Command TakeOverHandshake by id -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadHandshakes {

@@ -86,7 +86,11 @@ pub struct SignPushKey {
     pub user: OwnedUserId,
     pub sign: Hint,
 }
-request!(Command SignPushKey by user -> ());
+request!(Command SignPushKey by user -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+});
 crate::ordered!(Adds: SignPushKey);
 
 /// Does nothing unless the pusher is still the one from `since`.

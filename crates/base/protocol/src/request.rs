@@ -48,6 +48,12 @@ pub trait Command: Owned + HasOrder + Portable {
         false
     }
 
+    /// False if, after this reply, nothing has changed that a user could notice. The request may
+    /// then still be refused with 429.
+    fn is_effect(_: &Self::Reply) -> bool {
+        true
+    }
+
     fn claim(&self, of_request: Class) -> Claim {
         Claim {
             principal: Principal::named(self.owner()),

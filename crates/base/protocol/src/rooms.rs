@@ -153,6 +153,10 @@ pub struct PrepareEvent {
     pub member_of: Vec<OwnedRoomId>,
 }
 request!(Command PrepareEvent by room -> (RoomVersionId, Json) {
+    fn is_effect(_: &Self::Reply) -> bool {
+        false
+    }
+
     /// It changes nothing, and no redaction would reach the content in a kept reply.
     fn tells_repeats(&self) -> bool {
         true
@@ -312,7 +316,11 @@ pub struct CheckOrder {
     /// It counts as a write to that key, so that earlier ones are refused from now on.
     pub is_write: bool,
 }
-request!(Command CheckOrder by room -> ());
+request!(Command CheckOrder by room -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRoomVersion {

@@ -81,6 +81,9 @@ impl Peers {
         if !uri.starts_with("/_matrix/key/") {
             self.admit(server).await?;
         }
+        if R::METHOD == Method::PUT {
+            halyard_cluster::effects::Step::begin().end(true);
+        }
         let request = (R::METHOD, uri.as_str(), body);
         self.0
             .resources

@@ -90,10 +90,10 @@ pub async fn send_claimed(ctx: &Services, id: DelayId, event: SendEvent) -> Resu
             Outcome::Failed(Error::refused(409, "M_UNKNOWN", "You have set this state since"))
         }
         Err(error) if error.is_refusal() && !error.is_moved() => Outcome::Failed(error),
-        Err(error) => return Err(error.in_doubt()),
+        Err(error) => return Err(error),
     };
     let finish = FinishDelayed { id, outcome: outcome.clone() };
-    ctx.cluster.write(finish).await.map_err(Error::in_doubt)?;
+    ctx.cluster.write(finish).await?;
     Ok(outcome)
 }
 

@@ -22,6 +22,10 @@ pub struct SwapAccountData {
 }
 request!(Command SwapAccountData by user -> Result<(), Option<Json>> {
     const AWAITS_JOBS: bool = true;
+
+    fn is_effect(reply: &Self::Reply) -> bool {
+        reply.is_ok()
+    }
 });
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

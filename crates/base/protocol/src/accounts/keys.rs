@@ -45,7 +45,11 @@ pub struct NoteCopy {
     pub stream_id: u64,
     pub is_empty: bool,
 }
-request!(Command NoteCopy by user -> ());
+request!(Command NoteCopy by user -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+});
 
 /// Queues the updates that are due to servers which have lately fetched `user`'s list.
 #[derive(Clone, Debug, Serialize, Deserialize)]

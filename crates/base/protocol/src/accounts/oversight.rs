@@ -189,7 +189,11 @@ pub struct CountBytes {
     /// Of the disks that take the bytes. If it is unknown, that of the store which counts will do.
     pub space: Option<Space>,
 }
-request!(Command CountBytes by payer -> bool);
+request!(Command CountBytes by payer -> bool {
+    fn is_effect(_: &bool) -> bool {
+        false
+    }
+});
 
 /// Of a store's disk, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

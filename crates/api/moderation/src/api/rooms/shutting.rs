@@ -67,8 +67,8 @@ async fn begin(call: &Call) -> Result<OwnedRoomId> {
     if let Some(notice) = notice {
         // It goes on even if the admin's tool stops waiting.
         let ctx = call.ctx.clone();
-        let gathering = tokio::spawn(async move { gather_in(&ctx, &notice, &members).await });
-        gathering.await.map_err(Error::unavailable)?.map_err(Error::in_doubt)?;
+        let gathering = async move { gather_in(&ctx, &notice, &members).await };
+        halyard_cluster::effects::to_the_end(gathering).await?;
     }
     Ok(room)
 }
