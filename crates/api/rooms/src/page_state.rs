@@ -2,8 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Event, Membership, Position, Result, StateKey};
-use halyard_protocol::{gaps::ReadPastState, history::Entry};
+use halyard_answer::PageToken;
+use halyard_model::{Cursor, Error, Event, Membership, Position, Result, StateKey};
+use halyard_protocol::{
+    gaps::ReadPastState,
+    history::{Entry, ReadTimeline},
+};
 
 use crate::reader::{Reader, Select};
 
@@ -61,4 +65,37 @@ pub async fn read(reader: &Reader, page: &[Entry], extent: Extent) -> Result<Vec
     };
     state.extend(reader.read(query).await?);
     Ok(state)
+}
+
+/// Where the state at a token is to be had.
+pub enum Time {
+    Position(Position),
+    /// That of the event before the token in its gap, or of the next if none has been fetched.
+    Beside(Box<Entry>),
+}
+
+/// A commit that follows a gap brings all that changed in the gap. So the end of that gap has the commit's
+/// state, as any point inside the commit does.
+pub async fn time_of(reader: &Reader, token: PageToken) -> Result<Time> {
+    let (point, reach) = (token.lower_bound(), reader.reach().await?);
+    if point.index >= 0 || point.position > reach {
+        return Ok(Time::Position(token.position()));
+    }
+    let nearest = async |after, before, backwards| {
+        let query = ReadTimeline { room: reader.room.clone(), after, before, backwards, limit: 1 };
+        Ok::<_, Error>(reader.read(query).await?.entries.pop())
+    };
+    let last = match point.index < Cursor::END_OF_GAP {
+        true => nearest(Cursor::start_of(point.position), token.upper_bound(), true).await?,
+        false => None,
+    };
+    let entry = match last.filter(|it| !it.event.event.is_purged()) {
+        Some(last) => Some(last),
+        None => nearest(point, Cursor::end_of(point.position), false).await?,
+    };
+    Ok(match entry {
+        Some(entry) if entry.cursor.index < 0 => Time::Beside(entry.into()),
+        Some(entry) if entry.gap => Time::Position(point.position),
+        _ => Time::Position(token.position()),
+    })
 }

@@ -1,7 +1,10 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
+use futures::future::OptionFuture;
 use halyard_answer::{Shown, may_be_named};
-use halyard_http::{ApiResult, Client, Ctx, Listed, Routes, check_choice, not_in};
+use halyard_http::{
+    ApiResult, Client, Ctx, Listed, MaybeStreamed, Routes, check_choice, not_in, whole_or_deferred,
+};
 use halyard_model::{Error, Event, Membership, StateKey};
 use halyard_protocol::history::State;
 use ruma::{
@@ -22,6 +25,7 @@ use serde_json::json;
 
 use crate::{
     long_lists::Listing,
+    page_state::{self, Extent, Time},
     reader::{Reader, Select},
 };
 
@@ -80,7 +84,7 @@ async fn members(
     check_choice("membership", body.membership.as_ref(), &memberships)?;
     check_choice("not_membership", body.not_membership.as_ref(), &memberships)?;
     let reader = Reader::open(ctx, body.room_id, user).await?;
-    let at = reader.parse_token(body.at.as_deref(), true).await?.map(|token| token.position());
+    let token = reader.parse_token(body.at.as_deref(), true).await?;
     let parse = |name: MembershipState| serde_json::from_value(name.as_str().into()).ok();
     let [is, is_not] = [body.membership, body.not_membership]
         .map(|name| name.filter(|name| !name.as_str().is_empty()).map(parse));
@@ -97,6 +101,22 @@ async fn members(
             .filter(|tombstone| wanted(&tombstone.event))
             .map(|tombstone| Raw::from_json(tombstone.render_in(&reader.room)));
         events.chain(tombstones).collect()
+    };
+    let time = OptionFuture::from(token.map(|token| page_state::time_of(&reader, token))).await;
+    let at = match time.transpose()? {
+        Some(Time::Beside(entry)) => {
+            let read = || page_state::read(&reader, std::slice::from_ref(&entry), Extent::All);
+            let (mut events, tag) = whole_or_deferred(read).await?;
+            events.retain(|event| event.membership.is_some());
+            let chunk = items(&reader, State { events, deleted: Vec::new() });
+            return Ok(Listed::Whole(MaybeStreamed(
+                reader.ctx,
+                tag,
+                members::Response::new(chunk),
+            )));
+        }
+        Some(Time::Position(at)) => Some(at),
+        None => None,
     };
     let listing = Listing {
         non_members: false,

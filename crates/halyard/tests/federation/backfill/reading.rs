@@ -1,7 +1,7 @@
 //! Every way to read a timeline finds missing history, and shows it with the state of its time.
 
 use anyhow::Result;
-use halyard_sim::{Device, Draft, Topology, escape};
+use halyard_sim::{Device, Dialect, Draft, Topology, escape};
 use serde_json::{Value, json};
 
 use super::{chat, history};
@@ -237,5 +237,39 @@ async fn a_sticky_event_in_a_gap_shows_a_later_joiner_no_state_of_its_time() -> 
         let answer = bob.get(&path).await?.to_string();
         assert!(answer.contains(&call) && !answer.contains("secret"), "{path}: {answer}");
     }
+    Ok(())
+}
+
+/// Ned is there until just before Alice joins. He comes back behind a hole.
+#[tokio::test]
+async fn the_members_at_a_token_in_a_gap_are_those_of_its_time() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let has_joined = async |token: &Value, user: &str| {
+        let at = escape(token.as_str().unwrap_or_default());
+        let path = format!("/rooms/{}/members?membership=join&at={at}", escape(&room));
+        let members = s.alice.get(&path).await?;
+        anyhow::Ok(
+            members["chunk"].as_array().into_iter().flatten().any(|it| it["state_key"] == user),
+        )
+    };
+    s.near.build(&room, Draft::join(NED)).await?;
+    let early = s.far.build(&room, Draft::message(FAY, "early")).await?;
+    s.near.build(&room, Draft::member(NED, NED, "leave")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let mut syncer = s.alice.syncer(Dialect::StateAfter, false);
+    let at = syncer.sync().await?["rooms"]["join"][&room]["timeline"]["prev_batch"].take();
+    assert!(has_joined(&at, FAY).await? && !has_joined(&at, NED).await?);
+
+    let context = format!("/rooms/{}/context/{}?limit=0", escape(&room), escape(&early));
+    let at = s.alice.get(&context).await?["end"].take();
+    assert!(has_joined(&at, NED).await? && !has_joined(&at, &s.alice.user_id).await?);
+
+    s.near.build(&room, Draft::join(NED)).await?;
+    let lost = s.far.build(&room, Draft::message(FAY, "lost")).await?;
+    s.far.set_hidden(&room, &lost, true)?;
+    s.far.send(&room, Draft::message(FAY, "next")).await?;
+    let at = syncer.sync().await?["rooms"]["join"][&room]["timeline"]["prev_batch"].take();
+    assert!(has_joined(&at, NED).await?);
     Ok(())
 }
