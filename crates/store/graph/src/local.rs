@@ -274,7 +274,7 @@ impl Graph<'_> {
             object.set("state_key", key);
         }
         if let Some(duration_ms) = sticky_ms {
-            let sticky = serde_json::json!({ "duration_ms": duration_ms });
+            let sticky = halyard_model::object! { "duration_ms": duration_ms }.to_raw();
             Sticky::NAMES.iter().for_each(|name| object.set(name, &sticky));
         }
         object.set("content", &content);
