@@ -3,9 +3,12 @@
 //! The pushers of one partition that keep up follow one [mark](MarkId) of this node's, so a push
 //! writes no row. A pusher joins the mark when it first has something to store, and leaves it, with a
 //! cursor of its own, when it lags or this node ceases to serve it.
+//!
+//! A follower does not hear if a late save takes it off the mark. So it joins again whenever that could
+//! have happened, and a mark is replaced after a while in any case.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -13,6 +16,9 @@ use halyard_model::{Epoch, Frontier, PartitionId, Position};
 use halyard_protocol::push::{AdvancePushers, CursorMove, MarkId};
 
 use crate::registry::Watcher;
+
+/// Ten minutes of steady pushing.
+const SAVES_A_MARK: u32 = 300;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
@@ -60,6 +66,7 @@ struct Mark {
     /// The furthest that may be stored.
     upto: Position,
     is_saving: bool,
+    saves: u32,
 }
 
 /// What is to be stored on one partition.
@@ -98,8 +105,10 @@ impl Cursors {
         floor: Position,
         scope: Scope,
     ) -> Vec<Save> {
-        let is_alike =
-            |old: Arc<Frontier>| old.has_owners_of(log) && old.whole_since == log.whole_since;
+        // The store keeps a former owner from taking a pusher off a mark only within one era.
+        let is_alike = |old: Arc<Frontier>| {
+            old.has_owners_of(log) && (old.era(), old.whole_since) == (log.era(), log.whole_since)
+        };
         if !self.log.replace(log.clone()).is_some_and(is_alike) {
             self.marks.clear();
         }
@@ -133,7 +142,8 @@ impl Cursors {
         floor: Position,
         scope: Scope,
     ) -> Option<Save> {
-        let new = || Mark { id: MarkId(rand::random()), upto: Position(0), is_saving: false };
+        let new =
+            || Mark { id: MarkId(rand::random()), upto: Position(0), is_saving: false, saves: 0 };
         let mark = self.marks.entry(partition).or_insert_with(new);
         if mark.is_saving || !pushers.iter().any(|(_, progress, _)| progress.is_unsaved(scope)) {
             return None;
@@ -142,16 +152,19 @@ impl Cursors {
         let (moves, upto, moved, followers) = Default::default();
         let mut save =
             Save { partition, log: log.clone(), mark: mark.id, moves, upto, moved, followers };
+        // One that has left and come back is here twice, and its second move must mend the first.
+        let mut is_moved = HashSet::new();
         for (watcher, progress @ Progress { since, cursor, .. }, has_left) in pushers {
             let was_follower = progress.follows == Some(mark.id);
             let follows = has_marks && !has_left && cursor >= floor.max(mark.upto);
             if follows {
                 save.upto = Some(save.upto.map_or(cursor, |upto| upto.min(cursor)));
             }
-            if follows && was_follower {
+            if follows && was_follower && !is_moved.contains(&watcher.id) {
                 save.followers.push(watcher);
             } else if follows || was_follower || progress.is_unsaved(scope) {
                 save.moves.push(CursorMove { id: watcher.id.clone(), since, cursor, follows });
+                is_moved.extend(has_left.then(|| watcher.id.clone()));
                 save.moved.push(watcher);
             }
         }
@@ -169,7 +182,10 @@ impl Cursors {
             self.marks.remove(&save.partition);
             return;
         };
-        mark.is_saving = false;
+        (mark.is_saving, mark.saves) = (false, mark.saves + 1);
+        if mark.saves == SAVES_A_MARK {
+            self.marks.remove(&save.partition);
+        }
         for (place, (watcher, moved)) in save.moved.iter().zip(&save.moves).enumerate() {
             let follows = moved.follows && passed_over.binary_search(&place).is_err();
             watcher.with_progress(|progress| {
@@ -194,6 +210,8 @@ impl Cursors {
 
 #[cfg(test)]
 mod tests {
+    use std::num::NonZeroU32;
+
     use halyard_model::{ClusterMap, Format};
 
     use super::*;
@@ -287,6 +305,42 @@ mod tests {
         rig.cursors.settle(doubtful, None);
         let next = rig.plan(30).unwrap();
         assert!(next.mark != old && next.moves.len() == 1);
+    }
+
+    #[test]
+    fn a_follower_joins_again_when_the_log_has_another_leader() {
+        let mut rig = Rig::new(Format(7));
+        rig.push(&[0], 5);
+        rig.save(10);
+        Arc::make_mut(&mut rig.registry.frontier).reigns = [(Position(10), NonZeroU32::MIN)].into();
+        rig.push(&[0], 15);
+        assert_eq!(rig.save(20), Some((vec![(0, 20, true)], Some(20))));
+    }
+
+    #[test]
+    fn a_pusher_that_has_come_back_stays_on_the_mark_when_its_departure_is_saved() {
+        let mut rig = Rig::new(Format(7));
+        let former = rig.pushers[0].clone();
+        rig.pushers[0] = rig.registry.add(&former.id);
+        rig.pushers[0].with_progress(|it| *it = former.with_progress(|it| *it));
+        rig.pushers[0].set_resting(true);
+        rig.push(&[0], 5);
+        rig.save(10);
+        former.with_progress(|it| it.as_mut().unwrap().pushed = Position(5));
+        rig.registry.remove(&former);
+        rig.push(&[0], 15);
+        let moves = rig.plan(20).unwrap().moves;
+        assert_eq!(Vec::from_iter(moves.iter().map(|it| it.follows)), [false, true]);
+    }
+
+    #[test]
+    fn a_follower_writes_its_row_again_after_a_while() {
+        let mut rig = Rig::new(Format(7));
+        let saves = (1..=u64::from(SAVES_A_MARK) + 1).map(|nth| {
+            rig.push(&[0], nth * 10 - 5);
+            rig.save(nth * 10).unwrap().0.len()
+        });
+        assert_eq!(saves.sum::<usize>(), 2);
     }
 
     #[test]

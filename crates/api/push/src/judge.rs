@@ -187,7 +187,7 @@ impl Scene {
     }
 
     /// What a pusher with the format `event_id_only` is not told.
-    fn details(&self) -> Vec<(&'static str, Json)> {
+    pub fn details(&self) -> Vec<(&'static str, Json)> {
         let event = &self.sight.event;
         let is_target =
             (event.kind == MEMBER).then(|| event.state_key.as_deref() == Some(self.user.as_str()));

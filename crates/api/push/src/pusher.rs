@@ -85,6 +85,7 @@ impl<'a> Task<'a> {
         };
         while task.round().await? {
             if task.cursor == task.taken {
+                Box::pin(Turn { reader: &task.reader, badge: None }.end_failing()).await;
                 task.rest().await;
             }
         }

@@ -3,7 +3,7 @@
 //! Each question goes to the worker's cache, and to the stores if that cannot tell: for a backlog, for
 //! a user whom it does not hold, and before the finalize.
 
-use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::HashSet, convert::identity, sync::Arc, time::Duration};
 
 use halyard_answer::{Settings, Viewer};
 use halyard_model::{
@@ -173,6 +173,11 @@ impl<'a> Reader<'a> {
         let target = self.read_target(log).await?;
         self.since = target.as_ref().map(|it| it.stored.pusher.since);
         Ok(target)
+    }
+
+    /// As it was last read.
+    pub fn known_target(&self) -> Option<Arc<Target>> {
+        Some(self.target.lock().as_ref()?.value.clone())
     }
 
     /// For a change that no record tells of.
@@ -354,9 +359,14 @@ impl<'a> Reader<'a> {
         Ok(Arc::unwrap_or_clone(read.await?))
     }
 
-    /// Whether the event has been redacted or purged, up to `log`.
-    pub async fn is_gone(&self, log: &Frontier, scene: &Scene) -> Result<bool> {
-        let Scene { room, read_at, sight: Sight { event, .. }, .. } = scene;
+    /// The scene without what has been redacted or purged up to `log`. `None` if its event has been.
+    pub async fn remains<'s>(
+        &self,
+        log: &Frontier,
+        scene: &'s Scene,
+        needs: Known,
+    ) -> Result<Option<Cow<'s, Scene>>> {
+        let Scene { room, read_at, sight: Sight { event, at, .. }, .. } = scene;
         let may_be_gone = match self.room_in_memory(log, room).await {
             Some(held) => held.may_have_removed_after(*read_at),
             None => {
@@ -365,13 +375,19 @@ impl<'a> Reader<'a> {
             }
         };
         if !may_be_gone {
-            return Ok(false);
+            return Ok(Some(Cow::Borrowed(scene)));
         }
         let query = ReadEvent { room: room.clone(), event: event.id.clone() };
         let now = Box::pin(self.shared.ctx.read(query)).await?.map(|entry| entry.event.event);
-        Ok(now.is_none_or(|now| {
-            now.unsigned.redacted_because.is_some() || now.is_blank() && !event.is_blank()
-        }))
+        let is_there = |now: &Arc<Event>| {
+            now.unsigned.redacted_because.is_none() && (!now.is_blank() || event.is_blank())
+        };
+        let Some(now) = now.filter(is_there) else { return Ok(None) };
+        if needs == Known::Nothing {
+            return Ok(Some(Cow::Borrowed(scene)));
+        }
+        let around = Box::pin(self.surroundings((log, log.position), room, *at, &now)).await?;
+        Ok(Some(Cow::Owned(Scene { sight: Sight::stored(now, *at, around), ..scene.clone() })))
     }
 }
 

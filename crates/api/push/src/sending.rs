@@ -114,7 +114,8 @@ impl Turn<'_> {
     /// Does so if the gateway takes mere counts, which shows that the notification is at fault.
     async fn give_up(&self, notification: &Notification) -> Result<bool> {
         let probe = Box::pin(self.attempt(&Notification::of_counts())).await?;
-        let is_at_fault = probe.is_some_and(|it| it.1 != Outcome::Failed);
+        let is_at_fault =
+            probe.is_some_and(|it| matches!(it.1, Outcome::Taken | Outcome::KeyRejected));
         if is_at_fault {
             // The gateway may have returned only just now.
             Box::pin(self.attempt(notification)).await?;
@@ -146,18 +147,20 @@ impl Turn<'_> {
             let mut is_withheld = target.stored.is_locked;
             if let Some(scene) = notification.about.as_ref().filter(|_| !is_withheld) {
                 let rules = reader.rules(&log).await?;
-                is_withheld = reader.is_gone(&log, scene).await?;
-                if !is_withheld
-                    && (!rules.judge_as(&scene.rules) || scene.sight.known < target.needs)
-                {
-                    let scenes = vec![Scene { rules, ..scene.clone() }];
-                    match Box::pin(choosing::notifications(reader, &log, scenes)).await?.pop() {
-                        None => is_withheld = true,
-                        Some(revised) => {
-                            notification = Cow::Owned(revised);
-                            continue;
+                match reader.remains(&log, scene, target.needs).await? {
+                    None => is_withheld = true,
+                    Some(now) if !rules.judge_as(&now.rules) || now.sight.known < target.needs => {
+                        let scenes = vec![Scene { rules, ..now.into_owned() }];
+                        match Box::pin(choosing::notifications(reader, &log, scenes)).await?.pop() {
+                            None => is_withheld = true,
+                            Some(revised) => {
+                                notification = Cow::Owned(revised);
+                                continue;
+                            }
                         }
                     }
+                    Some(Cow::Owned(now)) => notification.to_mut().about = Some(now),
+                    Some(Cow::Borrowed(_)) => {}
                 }
             }
             if is_withheld {
@@ -183,7 +186,9 @@ impl Turn<'_> {
             return Ok(false);
         }
         let Some(scene) = &notification.about else { return Ok(true) };
-        Ok(reader.rules(&log).await?.judge_as(&scene.rules) && !reader.is_gone(&log, scene).await?)
+        let is_same = |now: Cow<Scene>| now.details() == scene.details();
+        Ok(reader.rules(&log).await?.judge_as(&scene.rules)
+            && reader.remains(&log, scene, target.needs).await?.is_some_and(is_same))
     }
 
     /// `None` if it was held up, and something has changed meanwhile.
@@ -220,6 +225,15 @@ impl Turn<'_> {
                 Outcome::Failed
             }
         })
+    }
+
+    /// For a pusher that has nothing left to push. What failed may have been withheld in the end, and
+    /// its time must not count against the next.
+    pub async fn end_failing(&self) {
+        let failing = self.reader.known_target().filter(|it| !it.stored.failing_for.is_zero());
+        if let Some(target) = failing {
+            self.note_failing(&target, Duration::ZERO).await;
+        }
     }
 
     /// If this is lost, giving up comes a little later, or the next success makes up for it.

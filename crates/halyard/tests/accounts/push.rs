@@ -15,7 +15,10 @@ use futures::future::try_join_all;
 use halyard::config::Config;
 use halyard_cluster::Cluster;
 use halyard_model::{AccountData, PartitionId};
-use halyard_protocol::accounts::SetAccountData;
+use halyard_protocol::{
+    accounts::SetAccountData,
+    push::{PusherId, ReadPusher},
+};
 use halyard_sim::{Draft, escape};
 use tokio::{
     net::TcpListener,
@@ -116,6 +119,11 @@ fn slow_pusher(key: &str) -> Value {
     let mut pusher = pusher(key);
     pusher["data"]["is_slow"] = true.into();
     pusher
+}
+
+async fn cluster_of(stage: &Stage) -> Result<Cluster> {
+    let config = Config::load(&stage.server.data_dir().join("config/node-1.toml"))?;
+    Ok(Cluster::visit(config.network("operator")?, config.log_addresses()).await?)
 }
 
 async fn keys_of(device: &Device) -> Result<Vec<String>> {
@@ -433,8 +441,7 @@ async fn move_rule_in(stage: &Stage, user: &Device, kind: &str, mut rule: Value)
         ("moved".into(), false.into(), true.into());
     let mut rules = user.get("/pushrules/").await?;
     rules["global"][kind].as_array_mut().expect("it has such rules").push(rule);
-    let config = Config::load(&stage.server.data_dir().join("config/node-1.toml"))?;
-    let cluster = Cluster::visit(config.network("operator")?, config.log_addresses()).await?;
+    let cluster = cluster_of(stage).await?;
     let content = halyard_model::Json::of(&rules);
     let data = AccountData { room: None, kind: "m.push_rules".into(), content };
     Ok(cluster.write(SetAccountData { user: user.user_id.parse()?, data }).await?)
@@ -548,27 +555,103 @@ async fn an_event_is_pushed_however_it_is_dated() -> Result<()> {
 }
 
 /// The pauses between attempts are left out, and still add up.
-#[tokio::test]
-async fn a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_works() -> Result<()>
-{
-    let dir = tempfile::tempdir()?;
-    let (executable, halyard) = (dir.path().join("hasty"), env!("CARGO_BIN_EXE_halyard"));
+async fn without_pauses(dir: &std::path::Path) -> Result<(Gateway, Stage)> {
+    let (executable, halyard) = (dir.join("hasty"), env!("CARGO_BIN_EXE_halyard"));
     fs::write(
         &executable,
         format!("#!/bin/sh\nexec env FAILPOINTS=push.pause=return '{halyard}' \"$@\"\n"),
     )?;
     fs::set_permissions(&executable, fs::Permissions::from_mode(0o755))?;
-    let (mut gateway, mut stage) =
-        Gateway::launch(Launch::new(&executable, Topology::Serve)).await?;
+    Gateway::launch(Launch::new(&executable, Topology::Serve)).await
+}
+
+/// Ten pauses are shorter than the ten minutes of which a day has 144. Returns the call that follows.
+async fn fail(
+    gateway: &mut Gateway,
+    long_pauses: usize,
+) -> Result<oneshot::Sender<(StatusCode, Value)>> {
+    for _ in 0..10 + long_pauses {
+        _ = gateway.next_call().await?.send((StatusCode::BAD_GATEWAY, json!({})));
+    }
+    gateway.next_call().await
+}
+
+#[tokio::test]
+async fn a_gateway_that_refuses_counts_has_not_shown_that_it_works() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (mut gateway, stage) = without_pauses(dir.path()).await?;
     let room = &stage.room().await?;
     stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
-    // Ten pauses are shorter than the ten minutes of which a day has 144.
-    let fail = async |gateway: &mut Gateway, long_pauses: usize| {
-        for _ in 0..10 + long_pauses {
-            _ = gateway.next_call().await?.send((StatusCode::BAD_GATEWAY, json!({})));
-        }
-        gateway.next_call().await
+    let event = stage.ann.say(room, "waits").await?;
+    let mut probes = 0;
+    while probes < 2 {
+        let call = gateway.next_call().await?;
+        let before = std::mem::replace(&mut probes, gateway.mere_counts.load(SeqCst));
+        let status =
+            if probes > before { StatusCode::BAD_REQUEST } else { StatusCode::BAD_GATEWAY };
+        _ = call.send((status, json!({})));
+    }
+    drop(gateway.next_call().await?);
+    assert_eq!(gateway.next().await?["event_id"], event);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_outage_counts_no_longer_once_nothing_waits() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (mut gateway, stage) = without_pauses(dir.path()).await?;
+    let room = &stage.room().await?;
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let regretted = stage.ann.say(room, "regretted").await?;
+    let call = fail(&mut gateway, 20).await?;
+    let cluster = cluster_of(&stage).await?;
+    let id = PusherId { user: stage.bob.user_id.parse()?, app: "app".into(), key: "phone".into() };
+    let failing_for = async || {
+        let stored =
+            cluster.read(&*cluster.frontier().await?, ReadPusher { id: id.clone() }).await?;
+        anyhow::Ok(stored.unwrap().failing_for)
     };
+    assert!(!failing_for().await?.is_zero());
+    stage.ann.put(&format!("/rooms/{room}/redact/{}/1", escape(&regretted)), json!({})).await?;
+    _ = call.send((StatusCode::BAD_GATEWAY, json!({})));
+    let is_cleared = async {
+        while !failing_for().await?.is_zero() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    };
+    timeout(Duration::from_secs(60), is_cleared).await?
+}
+
+#[tokio::test]
+async fn a_waiting_push_loses_the_names_that_are_redacted() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, room) = (&stage.ann, &stage.room().await?);
+    let member = json!({ "membership": "join", "displayname": "secret" });
+    let names = [
+        ann.set_state(room, "m.room.name", "", json!({ "name": "secret" })).await?,
+        ann.set_state(room, "m.room.member", &ann.user_id, member).await?,
+    ];
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let event = ann.say(room, "look").await?;
+    let call = gateway.next_call().await?;
+    for (nth, name) in names.iter().enumerate() {
+        ann.put(&format!("/rooms/{room}/redact/{}/{nth}", escape(name)), json!({})).await?;
+    }
+    _ = call.send((StatusCode::BAD_GATEWAY, json!({})));
+    drop(gateway.next_call().await?);
+    let pushed = gateway.next().await?;
+    assert!(pushed["event_id"] == event && !pushed.to_string().contains("secret"), "{pushed}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_works() -> Result<()>
+{
+    let dir = tempfile::tempdir()?;
+    let (mut gateway, mut stage) = without_pauses(dir.path()).await?;
+    let room = &stage.room().await?;
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
     stage.ann.say(room, "never taken").await?;
     let _unanswered = fail(&mut gateway, 100).await?;
     stage.server.kill_all();
