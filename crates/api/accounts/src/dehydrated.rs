@@ -41,7 +41,7 @@ fn none_stored() -> Error {
     Error::not_found("You have no dehydrated device")
 }
 
-async fn put(ctx: Ctx, Client { user, body, .. }: Client<Put>) -> Reply {
+async fn put(ctx: Ctx, client: Client<Put>) -> Reply {
     #[derive(Deserialize)]
     struct Body {
         device_id: OwnedDeviceId,
@@ -55,6 +55,7 @@ async fn put(ctx: Ctx, Client { user, body, .. }: Client<Put>) -> Reply {
     }
 
     require_format(&ctx)?;
+    let (by, Client { user, body, .. }) = (client.session(), client);
     let body: Body = body.0.json()?;
     if !body.device_data.get("algorithm").is_some_and(Value::is_string) {
         return Err(Error::bad_json("`device_data` needs an `algorithm`").into());
@@ -70,7 +71,7 @@ async fn put(ctx: Ctx, Client { user, body, .. }: Client<Put>) -> Reply {
         one_time: pre_keys(body.one_time_keys),
         fallback: pre_keys(body.fallback_keys),
     };
-    ctx.cluster.write(Dehydrate { login, data: Json::of(&body.device_data), keys }).await?;
+    ctx.cluster.write(Dehydrate { login, data: Json::of(&body.device_data), keys, by }).await?;
     Ok(object! { "device_id": device }.into())
 }
 

@@ -13,6 +13,7 @@ use halyard_bridges::Registration;
 use halyard_budget::{Principal, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Holder, Life, Result};
+use halyard_protocol::accounts::AskingSession;
 use halyard_worker::{Device, IfLocked};
 use http::{Extensions, HeaderMap, HeaderValue, Method, Uri, header::AUTHORIZATION};
 use ruma::{
@@ -258,7 +259,15 @@ pub struct Client<R> {
     pub holder: Holder,
     pub auth_session: Option<OwnSession>,
     pub is_suspended: bool,
+    /// `None` for a bridge.
+    pub token_hash: Option<[u8; 32]>,
     pub body: R,
+}
+
+impl<R> Client<R> {
+    pub fn session(&self) -> AskingSession {
+        self.token_hash.map(|it| AskingSession::new(self.device.clone(), it)).unwrap_or_default()
+    }
 }
 
 impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
@@ -345,6 +354,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
             holder,
             auth_session: incoming.auth_session.clone(),
             is_suspended,
+            token_hash: incoming.token.as_ref().ok().map(|token| token.hash),
             body: incoming.decode_from_client()?,
         })
     }

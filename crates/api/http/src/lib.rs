@@ -5,6 +5,7 @@
 
 mod admin;
 mod admission;
+mod asker;
 mod batches;
 mod body;
 mod bridged;
@@ -31,6 +32,7 @@ mod suspension;
 mod tally;
 
 pub use admin::admin_post;
+pub use asker::{Asker, WithAsker};
 pub use batches::{Entries, Mail};
 pub use body::read as read_body;
 pub use bridged::{WithFields, WithToken};

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_budget::{charge, leave_gate, memory_for};
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Signed};
+use halyard_http::{ApiResult, Asker, Client, Ctx, JsonReply, Routes, Signed, WithAsker};
 use halyard_model::{Error, Result};
 use halyard_protocol::files::{FileKey, Mark, ReadMarks};
 use ruma::{
-    ServerName,
+    ServerName, UserId,
     api::{
         client::authenticated_media::{
             get_content::v1 as content, get_content_as_filename::v1 as named,
@@ -36,6 +36,28 @@ const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1
 /// A file's id, and how long to wait for its upload.
 type Wanted = (String, Duration);
 
+#[derive(Clone, Copy)]
+enum Reader<'a> {
+    User(&'a UserId, &'a Asker),
+    Server(&'a ServerName),
+}
+
+impl<'a> Reader<'a> {
+    fn name(self) -> &'a str {
+        match self {
+            Self::User(user, _) => user.as_str(),
+            Self::Server(server) => server.as_str(),
+        }
+    }
+
+    async fn confirm(self, ctx: &Ctx) -> Result<()> {
+        match self {
+            Self::User(_, asker) => asker.confirm(ctx).await,
+            Self::Server(server) => ctx.peers.admit(server).await,
+        }
+    }
+}
+
 pub fn routes(media: &'static Media) -> Routes {
     let config = move |_, _: Client<config::Request>| async move {
         Ok(JsonReply(json!({ "m.upload.size": media.limits.file_bytes })))
@@ -44,38 +66,62 @@ pub fn routes(media: &'static Media) -> Routes {
         .ruma(config)
         .ruma_at("/_matrix/media/v3/config", config)
         .ruma_at("/_matrix/media/r0/config", config)
-        .ruma(move |ctx, Client { user, body, .. }: Client<content::Request>| async move {
-            media
-                .find(
-                    &ctx,
-                    user.as_str(),
-                    &body.server_name,
-                    (body.media_id, body.timeout_ms),
-                    None,
-                )
-                .await
-        })
-        .ruma(move |ctx, Client { user, body, .. }: Client<named::Request>| async move {
-            let file = media
-                .find(
-                    &ctx,
-                    user.as_str(),
-                    &body.server_name,
-                    (body.media_id, body.timeout_ms),
-                    None,
-                )
-                .await?;
-            Ok(File { label: file.label.renamed(&body.filename), ..file })
-        })
-        .ruma(move |ctx, Client { user, body, .. }: Client<thumbnail::Request>| async move {
-            let size = Size::covering(body.method, body.width.into(), body.height.into())?;
-            let (server, wanted) = (&body.server_name, (body.media_id, body.timeout_ms));
-            media.find_thumbnail(&ctx, user.as_str(), server, wanted, size, body.animated).await
-        })
+        .ruma(
+            move |ctx,
+                  WithAsker(asker, Client { user, body, .. }): WithAsker<
+                Client<content::Request>,
+            >| async move {
+                media
+                    .find(
+                        &ctx,
+                        Reader::User(&user, &asker),
+                        &body.server_name,
+                        (body.media_id, body.timeout_ms),
+                        None,
+                    )
+                    .await
+            },
+        )
+        .ruma(
+            move |ctx,
+                  WithAsker(asker, Client { user, body, .. }): WithAsker<
+                Client<named::Request>,
+            >| async move {
+                let file = media
+                    .find(
+                        &ctx,
+                        Reader::User(&user, &asker),
+                        &body.server_name,
+                        (body.media_id, body.timeout_ms),
+                        None,
+                    )
+                    .await?;
+                Ok(File { label: file.label.renamed(&body.filename), ..file })
+            },
+        )
+        .ruma(
+            move |ctx,
+                  WithAsker(asker, Client { user, body, .. }): WithAsker<
+                Client<thumbnail::Request>,
+            >| async move {
+                let size = Size::covering(body.method, body.width.into(), body.height.into())?;
+                let (server, wanted) = (&body.server_name, (body.media_id, body.timeout_ms));
+                media
+                    .find_thumbnail(
+                        &ctx,
+                        Reader::User(&user, &asker),
+                        server,
+                        wanted,
+                        size,
+                        body.animated,
+                    )
+                    .await
+            },
+        )
         .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_content::Request>| async move {
             let file = media.find(
                 &ctx,
-                origin.as_str(),
+                Reader::Server(&origin),
                 &ctx.server_name,
                 (body.media_id, body.timeout_ms),
                 None,
@@ -85,8 +131,14 @@ pub fn routes(media: &'static Media) -> Routes {
         .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_thumbnail::Request>| async move {
             let size = Size::covering(body.method, body.width.into(), body.height.into())?;
             let (server, wanted) = (&ctx.server_name, (body.media_id, body.timeout_ms));
-            let file =
-                media.find_thumbnail(&ctx, origin.as_str(), server, wanted, size, body.animated);
+            let file = media.find_thumbnail(
+                &ctx,
+                Reader::Server(&origin),
+                server,
+                wanted,
+                size,
+                body.animated,
+            );
             file.await.map(multipart::wrap)
         })
 }
@@ -96,7 +148,7 @@ impl Media {
     async fn find_thumbnail(
         &self,
         ctx: &Ctx,
-        asker: &str,
+        asker: Reader<'_>,
         server: &ServerName,
         wanted: Wanted,
         size: Option<Size>,
@@ -118,7 +170,7 @@ impl Media {
     async fn find(
         &self,
         ctx: &Ctx,
-        asker: &str,
+        asker: Reader<'_>,
         server: &ServerName,
         (id, wait): Wanted,
         size: Option<Size>,
@@ -126,17 +178,21 @@ impl Media {
         // What follows waits on other machines, and has permits of its own.
         leave_gate();
         let id = MediaId::parse(id)?;
-        if is_taken_down(ctx, FileKey::new(server, &id.to_string())).await? {
-            return Err(no_such_file().into());
-        }
+        let (key, began) = (FileKey::new(server, &id.to_string()), Instant::now());
+        require_shown(ctx, &key).await?;
         let file = match server == ctx.server_name {
-            true => self.own_when_uploaded(asker, &id, size, wait).await?,
+            true => self.own_when_uploaded(asker.name(), &id, size, wait).await?,
             false => {
                 ctx.peers.admit(server).await?;
                 self.remote.get(&ctx.peers, server, id, size, wait).await?
             }
         };
         charge(memory_for(file.held_bytes)).await?;
+        // It may have waited for an upload, another server, a thumbnail or memory.
+        if began.elapsed() >= PAUSES[0] {
+            asker.confirm(ctx).await?;
+            require_shown(ctx, &key).await?;
+        }
         Ok(file)
     }
 
@@ -177,6 +233,10 @@ impl Media {
 
 pub fn no_such_file() -> Error {
     Error::not_found("There is no such file")
+}
+
+async fn require_shown(ctx: &Ctx, key: &FileKey) -> Result<()> {
+    if is_taken_down(ctx, key.clone()).await? { Err(no_such_file()) } else { Ok(()) }
 }
 
 pub async fn is_taken_down(ctx: &Ctx, key: FileKey) -> Result<bool> {

@@ -12,7 +12,7 @@ use axum::{
 use halyard_http::{ApiError, Client, Ctx, JsonReply, Routes, access_token};
 use halyard_model::{Error, Format, Result, now_ms};
 use halyard_protocol::{
-    accounts::{CountUpload, RefundUpload},
+    accounts::{AskingSession, CountUpload, RefundUpload},
     files::{FileKey, LEAST_COUNTED_BYTES, NoteUpload},
 };
 use http::{
@@ -131,15 +131,20 @@ async fn upload(
     body: &mut Body,
 ) -> Result<MediaId> {
     let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
-    let (user, is_suspended, is_limited) =
+    let (user, by, is_suspended, is_limited) =
         match access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default()) {
             Ok(token) => {
-                let device = ctx.worker.authenticate(token).await?;
-                (device.user, device.is_suspended, true)
+                let (hash, device) = (token.hash, ctx.worker.authenticate(token).await?);
+                (device.user, AskingSession::new(device.device, hash), device.is_suspended, true)
             }
             Err(_) => {
                 let acting = ctx.authenticate_bridge(&head.headers, &head.uri).await?;
-                (acting.token.user.clone(), acting.is_suspended, acting.is_rate_limited())
+                (
+                    acting.token.user.clone(),
+                    AskingSession::default(),
+                    acting.is_suspended,
+                    acting.is_rate_limited(),
+                )
             }
         };
     if is_suspended {
@@ -164,10 +169,14 @@ async fn upload(
     let quota_bytes = if is_limited { media.limits.account_bytes } else { u64::MAX };
     // A count, even for a moment, tells a starting node that the folder was made and is away.
     store.ensure_present().await?;
+    // The count checks a device's session, but knows nothing of bridges.
+    if by.0.get().is_none() {
+        ctx.authenticate_bridge(&head.headers, &head.uri).await?;
+    }
     let upload = label.upload(&id, file.len() as u64);
     // Counted first, so that a crash in between costs the account a file's worth, and stores nothing
     // that no quota covers.
-    ctx.cluster.write(CountUpload { user: user.clone(), bytes, quota_bytes, upload }).await?;
+    ctx.cluster.write(CountUpload { user: user.clone(), bytes, quota_bytes, upload, by }).await?;
     let path = media_store::path(&id, None);
     if is_reserved {
         // After a failure it stays counted, since another attempt may share the count.

@@ -66,14 +66,14 @@ async fn put(ctx: Ctx, request: Repeatable<Sender<Schedule>>) -> ApiResult<JsonR
         client.bridge.as_ref().map_or(Ok(None), |_| number(&client.body.0.uri, &["ts"]))?;
     let timestamp = timestamp.map(TryInto::try_into).transpose().map_err(Error::invalid_param)?;
     let privileges = privileges(&client, timestamp.map(MilliSecondsSinceUnixEpoch));
-    let Client { user, device, body: Schedule(body), .. } = client;
+    let (by, Client { user, device, body: Schedule(body), .. }) = (client.session(), client);
     let Body { delay_ms, state_key, sticky_duration_ms, content } = body.json()?;
     let [room, kind, id] = <[String; 3]>::try_from(body.path_args).expect("the path has three");
     let room = RoomId::parse(room).map_err(Error::invalid_param)?;
     let draft = Draft { sender: user, kind, state_key, content: (&*content).into() };
     let transaction = Transaction { device: life.of(&device).into_owned(), id };
     let sticky_ms = checked_stickiness(sticky_duration_ms, &draft)?;
-    schedule(&ctx, room, draft, Some(transaction), delay_ms, sticky_ms, privileges).await
+    schedule(&ctx, room, draft, Some(transaction), delay_ms, sticky_ms, (by, privileges)).await
 }
 
 pub fn privileges<R>(client: &Client<R>, date: Option<MilliSecondsSinceUnixEpoch>) -> Privileges {
@@ -91,7 +91,7 @@ pub async fn schedule(
     transaction: Option<Transaction>,
     delay_ms: u64,
     sticky_ms: Option<u32>,
-    privileges: Privileges,
+    (by, privileges): (halyard_protocol::accounts::AskingSession, Privileges),
 ) -> ApiResult<JsonReply<Taken>> {
     check_delay(delay_ms)?;
     if invitee(&draft)?.is_some_and(|user| !ctx.is_local(user)) {
@@ -113,7 +113,7 @@ pub async fn schedule(
     let privileges = Added::new(privileges);
     match ctx
         .cluster
-        .write(ScheduleDelayed { id, room, draft, delay_ms, sticky_ms, privileges })
+        .write(ScheduleDelayed { id, room, draft, delay_ms, sticky_ms, privileges, by })
         .await?
     {
         Scheduling::Done => Ok(JsonReply(Taken::DelayId(name))),

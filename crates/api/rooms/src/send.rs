@@ -37,6 +37,7 @@ async fn send_message(
     let AsWritten { mut path_args, request } = request;
     let Repeatable(life, Speaker(client, proof)) = request;
     let privileges = privileges(&client, client.body.timestamp);
+    let delay = delay_ms.map(|ms| (ms, Box::new(client.session())));
     let Client { user, device, is_suspended, body, .. } = client;
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
@@ -50,7 +51,7 @@ async fn send_message(
     let transaction =
         Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
     let sticky_ms = checked_stickiness(sticky_ms, &draft)?;
-    if let Some(delay_ms) = delay_ms {
+    if let Some((delay_ms, by)) = delay {
         // Boxed, or every message's future would be as large.
         Box::pin(proof.check(&ctx)).await?;
         return Box::pin(schedule(
@@ -60,7 +61,7 @@ async fn send_message(
             transaction,
             delay_ms,
             sticky_ms,
-            privileges,
+            (*by, privileges),
         ))
         .await;
     }
@@ -114,6 +115,7 @@ async fn send_state(
     Timed { delay_ms, sticky_ms, request }: Timed<Client<state::Request>>,
 ) -> ApiResult<JsonReply<Taken>> {
     let privileges = privileges(&request, request.body.timestamp);
+    let by = request.session();
     let (Client { user, body, .. }, timestamp) = (request, privileges.timestamp);
     let draft = Draft {
         sender: user.clone(),
@@ -123,7 +125,8 @@ async fn send_state(
     };
     let sticky_ms = checked_stickiness(sticky_ms, &draft)?;
     if let Some(delay_ms) = delay_ms {
-        return schedule(&ctx, body.room_id, draft, None, delay_ms, sticky_ms, privileges).await;
+        return schedule(&ctx, body.room_id, draft, None, delay_ms, sticky_ms, (by, privileges))
+            .await;
     }
     check_alias(&ctx, &body.room_id, &draft).await?;
     let invitee = invitee(&draft)?;

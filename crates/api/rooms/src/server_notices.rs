@@ -7,10 +7,11 @@ use halyard_http::{Ctx, Services};
 use halyard_model::{AccountData, Error, Json, Membership, Result, Transaction};
 use halyard_protocol::{
     accounts::{AccountFacts, DescribeAccounts, GetAccountData, SetAccountData, name_in_use},
+    bridges::ReadSessionForBridge,
     history::RoomOf,
     operating::SendNotice,
     rooms::{Draft, ImportRoom, SendEvent, SendEvents},
-    sign_on::{CreateAccountFor, ExternalId},
+    sign_on::{CreateAccountFor, ExternalId, account_of_the_server},
 };
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId,
@@ -22,6 +23,8 @@ use serde_json::json;
 use crate::{create::create_event_from, membership::MemberChange, new_room::NewRoom};
 
 const NAME: &str = "Server notices";
+/// Starts the name of the account that sends them.
+const SENDER: &str = "_server";
 const TAG: &str = "m.server_notice";
 const NAMES_TRIED: usize = 100;
 
@@ -69,17 +72,28 @@ async fn facts(services: &Services, user: &UserId) -> Result<Option<AccountFacts
         .flatten())
 }
 
-/// An account that has no password and no link, so nobody can log in to it. Its name is the first of a series
+/// For whoever is about to act as a local user. The store refuses that for a bridge, and so for anyone.
+pub(crate) async fn require_not_sender(services: &Services, user: &UserId) -> Result<()> {
+    if !user.localpart().starts_with(SENDER) {
+        return Ok(());
+    }
+    match services.read(ReadSessionForBridge { user: user.into(), device: None }).await {
+        Err(error) if error == account_of_the_server() || !error.is_refusal() => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// An account that is marked as the server's, so nobody can act as it. Its name is the first of a series
 /// that was nobody's. No name is ever free again, so every worker finds the same.
 async fn sender(services: &Services) -> Result<AccountFacts> {
     for nth in 1..=NAMES_TRIED {
         let number = if nth == 1 { String::new() } else { nth.to_string() };
-        let user = format!("@_server{number}:{}", services.server_name);
+        let user = format!("@{SENDER}{number}:{}", services.server_name);
         let user = OwnedUserId::try_from(user).map_err(Error::invalid_param)?;
         if services.bridges.registry().await?.all().any(|it| it.reserves_user(&user)) {
             continue;
         }
-        let (id, display_name) = (ExternalId::new(NAME, ""), Some(NAME.into()));
+        let (id, display_name) = (ExternalId::of_the_server(), Some(NAME.into()));
         match services
             .cluster
             .write(CreateAccountFor { user: user.clone(), id, display_name })

@@ -83,6 +83,7 @@ pub async fn make_room_admin(ctx: &Ctx, user: &UserId, room: OwnedRoomOrAliasId)
         )
     };
     let giver = giver.ok_or_else(nobody)?;
+    crate::server_notices::require_not_sender(ctx, giver).await?;
 
     let stored = setting(POWER_LEVELS).map(|it| it.content.parse::<Value>());
     let stored = stored.transpose().map_err(Error::bad_json)?;

@@ -115,6 +115,7 @@ pub struct ScheduleDelayed {
     pub delay_ms: u64,
     pub sticky_ms: Option<u32>,
     pub privileges: Added<Privileges, 6>,
+    pub by: crate::accounts::AskingSession,
 }
 request!(Command ScheduleDelayed by id -> Scheduling {
     fn is_effect(reply: &Scheduling) -> bool {

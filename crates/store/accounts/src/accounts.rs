@@ -1,14 +1,14 @@
 //! An account's life, from registration to deactivation, and the summary that a worker loads.
 
-use halyard_model::{AccountChange, Error, Position, Result, Session, now_ms};
+use halyard_model::{AccessToken, AccountChange, Error, Position, Result, Session, now_ms};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        Account, AccountStatus, CheckedPassword, CreateAccount, CreateForOwner, Credentials,
-        Deactivate, DeactivateAsOperator, DeviceStatus, Devices, ImportAccount, Likeness,
-        LoadAccounts, Login, Profile, ProfileField, ReadCredentials, ReadLikenesses, ReadProfile,
-        SetLocked, SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
+        Account, AccountStatus, AskingSession, CheckedPassword, CreateAccount, CreateForOwner,
+        Credentials, Deactivate, DeactivateAsOperator, DeviceStatus, Devices, ImportAccount,
+        Likeness, LoadAccounts, Login, Profile, ProfileField, ReadCredentials, ReadLikenesses,
+        ReadProfile, SetLocked, SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
         name_is_closed,
     },
     email::Listing,
@@ -104,6 +104,16 @@ pub fn require_unchanged(
     Ok(())
 }
 
+/// A refresh of its token does not end a session.
+pub fn require_asking(rows: &Rows, user: &UserId, by: &AskingSession) -> Result<()> {
+    let Some(Session { device, token_hash }) = by.0.get() else { return Ok(()) };
+    match SESSIONS.get(rows, (user, device)).filter(|it| Session::is_of(it, token_hash)) {
+        Some(stored) if Session::is_open(&stored) => Ok(()),
+        Some(_) => Err(AccessToken::expired()),
+        None => Err(AccessToken::refusal(token_hash)),
+    }
+}
+
 /// Every way of making an account ends here, but for a move from another homeserver.
 pub fn create(txn: &mut Txn, command: CreateAccount) -> Result<()> {
     if txn.are_names_closed() && !ACCOUNTS.contains(txn, &command.user) {
@@ -112,7 +122,7 @@ pub fn create(txn: &mut Txn, command: CreateAccount) -> Result<()> {
     create_for_owner(txn, command)
 }
 
-fn create_for_owner(
+pub fn create_for_owner(
     txn: &mut Txn,
     CreateAccount { user, password_hash, login }: CreateAccount,
 ) -> Result<()> {

@@ -44,12 +44,13 @@ fn listed(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
     all.into_iter().map(|row| row.key.1).collect()
 }
 
-fn dehydrate(txn: &mut Txn, Dehydrate { login, data, keys }: Dehydrate) -> Result<()> {
+fn dehydrate(txn: &mut Txn, Dehydrate { login, data, keys, by }: Dehydrate) -> Result<()> {
     if txn.format() < DEHYDRATION_SINCE {
         return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
     }
     let (user, device) = (keys.user.clone(), keys.device.clone());
     accounts::active(txn, &user)?;
+    accounts::require_asking(txn, &user, &by)?;
     check_size("A dehydrated device's data", data.as_str(), MAX_DATA_BYTES)?;
     // A retry finds its own device, which keeps the messages that it has got since.
     let (same, others): (Vec<_>, _) = listed(txn, &user).into_iter().partition(|it| *it == device);

@@ -13,7 +13,10 @@ use halyard_protocol::{
 use ruma::{OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{accounts::active, oversight::require_free};
+use crate::{
+    accounts::{active, require_asking},
+    oversight::require_free,
+};
 
 const DELAYED: Table<(OwnedUserId, String), Delayed> =
     Table::new(TableNo::DelayedEvents).undoable();
@@ -85,9 +88,11 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
         delay_ms,
         sticky_ms,
         privileges,
+        by,
     } = command;
     let (key, now) = ((&id.user, &id.name), agreed_ms());
     active(txn, &id.user)?;
+    require_asking(txn, &id.user, &by)?;
     if DELAYED.contains(txn, key) || SPENT.contains(txn, key) {
         return Ok(Scheduling::Done);
     }

@@ -13,7 +13,11 @@ use halyard_protocol::{
 };
 use ruma::{OwnedUserId, UserId};
 
-use crate::{accounts::active, oversight::require_free, tables::UPLOADED_BYTES};
+use crate::{
+    accounts::{active, require_asking},
+    oversight::require_free,
+    tables::UPLOADED_BYTES,
+};
 
 const UPLOADS: Table<(OwnedUserId, String), Upload> = Table::new(TableNo::Uploads).undoable();
 const MARKS: Table<String, Mark> = Table::new(TableNo::FileMarks).undoable();
@@ -66,10 +70,11 @@ pub fn uploaded_bytes(rows: &Rows, user: &UserId) -> u64 {
 }
 
 fn count_upload(txn: &mut Txn, command: CountUpload) -> Result<()> {
-    let CountUpload { user, bytes, quota_bytes, upload } = command;
+    let CountUpload { user, bytes, quota_bytes, upload, by } = command;
     // Its token was checked before the file came, which may have taken minutes.
     active(txn, &user)?;
     require_free(txn, &user)?;
+    require_asking(txn, &user, &by)?;
     let bytes = match UPLOADS.get(txn, (&user, &upload.id)) {
         Some(listed) if listed.bytes >= upload.bytes => return Ok(()),
         Some(listed) => upload.bytes - listed.bytes,

@@ -15,6 +15,8 @@ async def main() -> list[str]:
         admin, ann = await new_admin(site), await site.user("ann")
         bridge = await mock.add(site, {"namespaces": {"users": [{"regex": "@.*", "exclusive": False}]}})
         await site.must("notice", "--to", "ann", "a real notice")
+        [room] = (await ann.must("GET", "/joined_rooms"))["joined_rooms"]
+        room = await ann.create_room() if CONTROL else room
         target = ann.user if CONTROL else f"@_server:{site.name}"
         login = {"type": "m.login.application_service", "identifier": {"type": "m.id.user", "user": target}}
         replies = {
@@ -22,6 +24,7 @@ async def main() -> list[str]:
             "a bridge's request": await bridge.call("GET", f"/joined_rooms?user_id={escape(target)}"),
             "a new password": await try_api(admin, "POST", f"/v1/reset_password/{escape(target)}", {"new_password": PASSWORD}),
             "a login": await log_in(site, target, PASSWORD),
+            "a takeover": await try_api(admin, "POST", f"/v1/rooms/{escape(room)}/make_room_admin", {}),
         }
         await site.must("notice", "--to", "ann", "another notice")
         return [f"{what} gets {it}" for what, it in replies.items() if (it.status == 200) != CONTROL]

@@ -17,6 +17,7 @@ pub struct Dehydrate {
     /// The device's private keys, which the client has encrypted.
     pub data: Json,
     pub keys: UploadKeys,
+    pub by: super::AskingSession,
 }
 request!(Command Dehydrate -> () {
     const AWAITS_JOBS: bool = true;

@@ -79,6 +79,20 @@ impl CheckedPassword {
     }
 }
 
+/// The session that asks for a command, which is refused once that has ended. It ends each command whose
+/// effect would otherwise outlast a logout of all devices. A bridge has none.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AskingSession(pub halyard_model::Added<halyard_model::Session, 8>);
+
+impl AskingSession {
+    /// It is sent at any format, since an end of access must not wait. It is never stored, and the
+    /// release before passes over what follows a command's last field.
+    pub fn new(device: OwnedDeviceId, token_hash: [u8; 32]) -> Self {
+        let session = halyard_model::Session { device, token_hash };
+        Self(halyard_model::Added::if_allowed(halyard_model::Format::NEWEST, session))
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StartSession {
     pub user: OwnedUserId,

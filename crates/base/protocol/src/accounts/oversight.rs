@@ -158,6 +158,7 @@ pub struct CountUpload {
     pub bytes: u64,
     pub quota_bytes: u64,
     pub upload: Upload,
+    pub by: super::AskingSession,
 }
 request!(Command CountUpload by user -> ());
 

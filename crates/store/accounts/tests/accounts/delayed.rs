@@ -21,7 +21,15 @@ fn order(name: &str, room: &str, delay_ms: u64) -> ScheduleDelayed {
     let draft =
         Draft { sender: ann(), kind: "a".into(), state_key: None, content: Json::empty_object() };
     let (room, privileges) = (room.try_into().unwrap(), Added::default());
-    ScheduleDelayed { id: id(name), room, draft, delay_ms, sticky_ms: None, privileges }
+    ScheduleDelayed {
+        id: id(name),
+        room,
+        draft,
+        delay_ms,
+        sticky_ms: None,
+        privileges,
+        by: Default::default(),
+    }
 }
 
 fn claim(store: &mut MemoryPartition, name: &str) -> Claim {
@@ -44,6 +52,38 @@ fn an_event_waits_only_for_those_of_its_room_that_fell_due_before() {
         .write(FinishDelayed { id: id("z"), outcome: Outcome::Sent(owned_event_id!("$z")) })
         .unwrap();
     assert!(matches!(claim(&mut store, "y"), Claim::Granted(_)));
+}
+
+#[test]
+fn a_session_that_has_ended_leaves_no_event_device_or_file_behind() {
+    use halyard_protocol::{accounts::*, files::Upload};
+
+    let mut store = with_devices(&["PHONE"]);
+    let attempts = |store: &mut MemoryPartition, name: &str| {
+        let by = || AskingSession::new("PHONE".into(), [0; 32]);
+        let (user, device) = (ann(), name.into());
+        let keys =
+            UploadKeys { user, device, device_keys: None, one_time: vec![], fallback: vec![] };
+        let upload =
+            Upload { id: name.into(), ts: 0, bytes: 1, content_type: "a/b".into(), name: None };
+        [
+            store.write(ScheduleDelayed { by: by(), ..order(name, "!a:b", 0) }).map(drop),
+            store.write(Dehydrate {
+                login: login(name, 1),
+                data: Json::empty_object(),
+                keys,
+                by: by(),
+            }),
+            store.write(CountUpload { user: ann(), bytes: 1, quota_bytes: 9, upload, by: by() }),
+        ]
+    };
+    store.finalize();
+    assert_eq!(attempts(&mut store, "before"), [Ok(()), Ok(()), Ok(())]);
+    store.write(DeleteDevices { user: ann(), checked: None, devices: Devices::All }).unwrap();
+    assert_eq!(
+        attempts(&mut store, "after"),
+        [(); 3].map(|()| Err(halyard_model::AccessToken::unknown()))
+    );
 }
 
 #[test]

@@ -411,7 +411,7 @@ impl Server {
                     PreKey { algorithm: ALGORITHM.into(), name: "a".into(), key: data.clone() };
                 let (one_time, fallback) = (vec![key.clone()], vec![key]);
                 let keys = UploadKeys { user, device, device_keys: None, one_time, fallback };
-                self.write(now, Dehydrate { login, data, keys })
+                self.write(now, Dehydrate { login, data, keys, by: Default::default() })
             }
             Deed::DeleteDehydrated => {
                 self.account(who).is_some() && self.write(now, DeleteDehydrated { user })
