@@ -27,6 +27,8 @@ from rigs.launch import next_address
 DICE = random.Random(int(sys.argv[sys.argv.index("--seed") + 1]) if "--seed" in sys.argv else 1)
 ADMIN, V1 = "/_synapse/admin/v1", "/_matrix/client/v1"
 SLIDING = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"
+# `serde_json` fails on an object that starts with this key, and a push makes a key of a tweak's name.
+RESERVED = "$serde_json::private::RawValue"
 TIMELINES = "sync sliding messages bridge"
 Reader = Callable[[], Awaitable[Any]]
 # The marks that each reader must show.
@@ -58,6 +60,7 @@ async def write_as_clients(ann: Device, bob: Device, room: str) -> None:
         rule = {"pattern": "never", "actions": [{"set_tweak": "MARK", "value": "ODD"}]}
         doors = [
             (bob, "PUT", "/sendToDevice/m.odd/MARK", {"messages": {ann.user: {"*": piece}}}, "sync sliding dehydrated"),
+            (bob, "PUT", "/sendToDevice/m.bridged/MARK", {"messages": {"@relay:tern.test": {"BOT": piece}}}, "bridge"),
             (bob, "PUT", in_room(room, "send/m.room.message/MARK"), piece, f"{TIMELINES} push"),
             (bob, "PUT", in_room(room, "state/m.odd/MARK"), piece, f"{TIMELINES} state admin_state"),
             (ann, "PUT", in_room(room, "send/m.odd/MARK?org.matrix.msc4140.delay=3600000"), piece, "delayed"),
@@ -127,6 +130,16 @@ async def write_as_a_server(peer: Peer, ann: Device, room: str, eve: str) -> Eve
         [], [{"edu_type": "m.direct_to_device", "content": {"sender": eve, "type": "m.odd", "message_id": "1", "messages": messages}}]
     )
     return root
+
+
+async def invite_from_afar(peer: Peer, ann: Device, eve: str) -> None:
+    room = f"!odd:{peer.name}"
+    tip = peer.host(room, eve, {"users": {eve: 100}}, [])
+    invite = peer.build([tip], eve, ("m.room.member", ann.user), {"membership": "invite", "odd": odd()})
+    content = {"name": expect("sync sliding push bridge", "farinvite"), "odd": odd()}
+    shown = [{"type": "m.room.name", "state_key": "", "sender": eve, "content": content}]
+    body = {"room_version": "5", "event": invite.pdu, "invite_room_state": shown}
+    await peer._request("PUT", f"v2/invite/{escape(room)}/{escape(invite.id)}", body)
 
 
 def readers_of(site: Site, ann: Device, room: str, root: str) -> dict[str, Reader]:
@@ -218,7 +231,8 @@ async def main() -> list[str]:
             await site.launch()
             ann, bob, _ = [await site.user(name) for name in ("ann", "bob", "cy")]
             await site.must("accounts", "make-admin", "ann")
-            await bridge.add(site, site.session, rooms=".*")
+            bot = await bridge.add(site, site.session, {"receive_ephemeral": True, "org.matrix.msc3202": True}, rooms=".*")
+            assert (await bot.call("PUT", "/devices/BOT", {})).status == 201
             levels = {"users": {ann.user: 100, bob.user: 100, eve: 100}}
             room = await bob.create_room(
                 room_version="5", visibility="public", creation_content={"type": "m.space"}, power_level_content_override=levels
@@ -228,6 +242,10 @@ async def main() -> list[str]:
             try:
                 await write_as_clients(ann, bob, room)
                 root = await write_as_a_server(peer, ann, room, eve)
+                await invite_from_afar(peer, ann, eve)
+                await ann.must(
+                    "PUT", "/pushrules/global/content/last", {"pattern": "afterwards", "actions": ["notify", {"set_tweak": RESERVED}]}
+                )
                 await say(bob, room, expect(f"{TIMELINES} push", "afterwards"))
             except Exception:
                 if faults := crashes(site):
@@ -238,7 +256,7 @@ async def main() -> list[str]:
                 return pushes
 
             async def bridged() -> Any:
-                return bridge.listed("events")
+                return bridge.taken
 
             expect("admin_report", "farroot")
             readers, faults = {"push": pushed, "bridge": bridged} | readers_of(site, ann, room, root.id), []
