@@ -37,7 +37,8 @@ Only events that had not counted here can overrule, and we do not resolve agains
 host drop any change whose sender has since lost the power, and the honest rooms of the random test did not need it.
 
 A value also yields if we know that it crossed an event which forbids it, since other servers may then have soft-failed it. The
-first form of that took a user's leave for forbidding itself, which the random test of dishonest hosts found.
+first form of that took a user's leave for forbidding itself, which the random test of dishonest hosts found. The second
+believed a claimed state about what had crossed what, so a liar could later drop the encryption of a member who had left.
 
 Resolution also kept a banned moderator's later changes out. Upheld values do that by the auth rules: a change that they forbid
 stays out of current state, as do the guests of whoever came in by it. That also keeps the automatic kick from acting on a closing
@@ -57,3 +58,7 @@ that only we have.
 An honest host's state can lack a value for a reason that its auth chain does not show, such as a closing that nobody cited and
 that was reopened. None of the random test's 150 healed rooms had one, and fetching the history puts it right. Beyond 5,000
 missed events, and in room versions 1 and 2, such a value stays on our server until its key is set again.
+
+The stale tips that our events cited without a rejoin have another cause. In the one room that we traced, a peer took us to be out
+of the room and refused `get_missing_events`, so its event came on a claim, which ends no tip. Our user spoke within the second before the
+history arrived. We left that alone: an event of ours that cited only the claim would hand a liar's state on to every server.

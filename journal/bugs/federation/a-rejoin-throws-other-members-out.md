@@ -27,4 +27,4 @@ before a rejoin is no longer merged by our events.
 ## Test
 
 `crates/store/rooms/tests/rooms/rejoins.rs`, and `a_room_that_was_resolved_against_a_former_tip_gets_its_members_back` in
-`crates/store/graph/src/rejoin/tests.rs`.
+`crates/store/graph/src/rejoin/tests.rs`. `tests/known_issues/upgraded/rejoined_room_gets_its_members_back.py` mends a room of 0.6.0's.

@@ -121,12 +121,13 @@ impl Graph<'_> {
     }
 
     /// Whether a value crossed one that forbids it, so that a server which got them in the other order
-    /// still has the one before it.
+    /// still has the one before it. A claimed state is no proof of that.
     fn may_have_soft_failed(&self, rejoin: &Rejoin, knew: State, value: &Node) -> bool {
         let is_unchanged = value.slot.zip(value.states).is_some_and(|(slot, states)| {
             self.forest.get(states.before, slot) == self.forest.get(rejoin.state, slot)
         });
-        is_unchanged && self.door_passed_by(value, knew).is_some()
+        let is_proven = |door: Arc<Node>| self.was_tip(&door) && self.doubt(door.id()).is_none();
+        is_unchanged && self.door_passed_by(value, knew).is_some_and(is_proven)
     }
 
     fn waiting_changes(&self, known: EventNo) -> Vec<Arc<Node>> {

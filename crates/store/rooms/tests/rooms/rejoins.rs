@@ -252,3 +252,19 @@ fn what_precedes_a_repeated_join_is_no_news() {
     listed.retain(|it| said.contains(it) || *it == join);
     assert_eq!(listed, [&said[..], &[join]].concat());
 }
+
+/// `encryption <- withheld <- its author leaves`, where a liar says that the leave's state has no encryption.
+#[test]
+fn a_false_claim_makes_no_value_look_crossed() {
+    let (mut scene, _) = Scene::moderated(V12);
+    let algorithm = json!({"algorithm": "m.megolm.v1.aes-sha2"});
+    let encryption = scene.remote(setting(CARA, "encryption", algorithm));
+    scene.history.append(message(BOB, "withheld"));
+    let leave = scene.history.append(member(CARA, CARA, "leave"));
+    scene.receive(scene.claiming(&leave, &encryption));
+    let kick = scene.history.add(&[&encryption, &leave], member(ADMIN, ANN, "leave"));
+    scene.push(&[&kick]);
+    let key = StateKey::new("m.room.encryption", "");
+    scene.rejoin_with(key.clone(), None).unwrap();
+    assert_eq!(scene.shown_state().get(&key), Some(&encryption));
+}
