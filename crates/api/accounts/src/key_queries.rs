@@ -23,6 +23,7 @@ use ruma::{
     serde::Raw,
 };
 use serde::Deserialize;
+use serde_json::json;
 
 use crate::remote::{self, ByUser, Sound, own_users, sound};
 
@@ -33,23 +34,31 @@ pub fn routes() -> Routes {
     Routes::new().ruma(query).ruma(answer_server).ruma(list_devices_for_server)
 }
 
-/// One read for each partition, however many users there are.
+/// One read for each partition, however many users there are. The error says why some users are left out.
 async fn read_local(
     services: &Services,
     users: Vec<OwnedUserId>,
     with_names: bool,
-) -> Result<Vec<(OwnedUserId, UserKeys)>> {
+) -> Result<(Vec<(OwnedUserId, UserKeys)>, Option<Error>)> {
     let frontier = &services.feed.fresh().await?;
     let groups =
         users.into_iter().into_group_map_by(|user| frontier.map.partition_of(user.as_str()));
     let reads = groups.into_iter().map(|(partition, users)| async move {
         let query = ReadKeys { users: users.clone(), with_names };
-        let mut keys = services.cluster.read_partition(frontier, partition, query).await?;
+        let read = services.cluster.read_partition(frontier, partition, query);
+        let down = || Err(Error::unavailable(format!("partition-{partition} is down")));
+        let mut keys =
+            match services.cluster.unless_down(partition, read).await.unwrap_or_else(down) {
+                Err(error @ Error::Unavailable(_)) => return Ok(Err(error)),
+                keys => keys?,
+            };
         // Earlier releases let a device have this id, with which no answer could be parsed.
         keys.iter_mut().for_each(|keys| keys.devices.retain(|device, _| device != RESERVED_KEY));
-        Ok::<_, Error>(users.into_iter().zip(keys))
+        Ok::<_, Error>(Ok(users.into_iter().zip(keys)))
     });
-    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    let (found, mut failures): (Vec<_>, Vec<_>) =
+        try_join_all(reads).await?.into_iter().partition_result();
+    Ok((found.into_iter().flatten().collect(), failures.pop()))
 }
 
 /// An empty list of devices asks for all of them.
@@ -57,11 +66,11 @@ async fn query_local(
     services: &Services,
     wanted: ByUser<Vec<OwnedDeviceId>>,
     reader: Option<&UserId>,
-) -> Result<get_keys::v3::Response> {
+) -> Result<(get_keys::v3::Response, Option<Error>)> {
     let mut response = get_keys::v3::Response::new();
-    for (user, mut keys) in
-        read_local(services, wanted.keys().cloned().collect(), reader.is_some()).await?
-    {
+    let (found, failure) =
+        read_local(services, wanted.keys().cloned().collect(), reader.is_some()).await?;
+    for (user, mut keys) in found {
         let named = &wanted[&user];
         keys.devices.retain(|device, _| named.is_empty() || named.contains(device));
         let devices = keys.devices.into_iter().map(|(device, keys)| (device, Raw::from(&keys)));
@@ -73,7 +82,7 @@ async fn query_local(
             response.user_signing_keys.extend(entry(keys.signing.user_signing));
         }
     }
-    Ok(response)
+    Ok((response, failure))
 }
 
 #[derive(Deserialize)]
@@ -92,8 +101,10 @@ async fn query(
     let (local, remote) = remote::split_by_server(&ctx, body.device_keys);
     let asking = remote::ask_each(&ctx, remote, server_query::Request::new, body.timeout);
     let (local, (answers, failures)) = join(query_local(&ctx, local, Some(&user)), asking).await;
-    let mut response = local?;
+    let (mut response, failure) = local?;
     response.failures = failures;
+    let failure = failure.map(|error| json!({ "message": error.to_string() }));
+    response.failures.extend(failure.map(|it| (ctx.server_name.to_string(), it)));
     for (server, RemoteKeys { device_keys, master_keys, self_signing_keys }) in answers {
         let devices = own_users(&ctx, &server, device_keys);
         response.device_keys.extend(devices.map(|(user, devices)| (user, sound(devices))));
@@ -112,12 +123,17 @@ async fn query(
     Ok(SpeltOut(response, NO_KEYS))
 }
 
+/// Another server cannot be told that an answer lacks some users, and may take them to have no devices.
+fn whole<T>((found, failure): (T, Option<Error>)) -> Result<T> {
+    failure.map_or(Ok(found), Err)
+}
+
 async fn answer_server(
     ctx: Ctx,
     Signed { body, .. }: Signed<server_query::Request>,
 ) -> ApiResult<server_query::Response> {
     let (local, _) = remote::split_by_server(&ctx, body.device_keys);
-    let keys = query_local(&ctx, local, None).await?;
+    let keys = whole(query_local(&ctx, local, None).await?)?;
     let mut response = server_query::Response::new(keys.device_keys);
     response.master_keys = keys.master_keys;
     response.self_signing_keys = keys.self_signing_keys;
@@ -133,7 +149,7 @@ async fn list_devices_for_server(
     if !ctx.is_local(&body.user_id) {
         return Err(Error::invalid_param("That is not one of our users").into());
     }
-    let (user, keys) = read_local(&ctx, vec![body.user_id], false).await?.remove(0);
+    let (user, keys) = whole(read_local(&ctx, vec![body.user_id], false).await?)?.remove(0);
     let (stream_id, is_empty) = (keys.stream_id, keys.devices.is_empty());
     let note = NoteCopy { user: user.clone(), server: origin, stream_id, is_empty };
     // A partition that takes no writes, as on full disks, must still give out keys.
