@@ -22,21 +22,27 @@ use tokio::{
 
 use crate::transport::JSON;
 
-/// From the start of the first check. Each further one holds twice as long, or slow checks would
-/// stop all sending.
-const HOLDS_FOR: Duration = Duration::from_secs(1);
+/// A check holds for as long again as it took, which lets a busy node get its request out, and at least for this.
+const LEAST_AFTER_END: Duration = Duration::from_millis(10);
+/// From its start. The process may have been paused with the check's answer unread.
+const MOST_AFTER_START: Duration = Duration::from_secs(1);
 
 /// Says whether the same body may still go.
 pub type Check<'a> = &'a (dyn Fn() -> BoxFuture<'a, bool> + Sync);
 
 #[derive(Clone, Copy)]
 pub struct Clearance<'a> {
-    /// The first check took account of all that was acknowledged before this.
+    /// The first check, which has just ended, took account of all that was acknowledged before this.
     pub checked_at: Instant,
     pub check_again: Check<'a>,
 }
 
-impl Clearance<'_> {
+impl<'a> Clearance<'a> {
+    /// The first check is left until the request is ready.
+    pub fn pending(check: Check<'a>) -> Self {
+        Self { checked_at: Instant::now() - MOST_AFTER_START, check_again: check }
+    }
+
     /// For a body that nothing can take back.
     pub fn unconditional() -> Self {
         Self { checked_at: Instant::now(), check_again: &|| ready(true).boxed() }
@@ -62,11 +68,11 @@ impl Clearance<'_> {
         json: Bytes,
         send: impl FnOnce(BoxFuture<'static, Result<Bytes, &'static str>>) -> Sending,
     ) -> Option<Sending::Output> {
-        let mut holds_for = HOLDS_FOR;
-        let mut until = self.checked_at + holds_for;
+        let (mut until, mut lapses) = (holds_until(self.checked_at, 0), 0);
         // So that a request is seldom begun and then broken off.
         while Instant::now() >= until {
-            until = self.renew(&mut holds_for).await?;
+            until = self.renew(lapses).await?;
+            lapses += u32::from(Instant::now() >= until);
         }
         let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<Instant>>();
         // The connection's task polls this, and writes what it gives without another wait.
@@ -84,17 +90,24 @@ impl Clearance<'_> {
             tokio::select! {
                 sent = &mut sending => return Some(sent),
                 Some(renewal) = asked.recv() => {
-                    _ = renewal.send(self.renew(&mut holds_for).await?);
+                    _ = renewal.send(self.renew(lapses).await?);
+                    lapses += 1;
                 }
             }
         }
     }
 
-    async fn renew(self, holds_for: &mut Duration) -> Option<Instant> {
-        *holds_for *= 2;
-        let until = Instant::now() + *holds_for;
-        (self.check_again)().await.then_some(until)
+    async fn renew(self, lapses: u32) -> Option<Instant> {
+        let began = Instant::now();
+        (self.check_again)().await.then(|| holds_until(began, lapses))
     }
+}
+
+/// For a check that ends now. Each one that lapsed before the body could use it doubles the bounds, or
+/// slow checks would stop all sending.
+fn holds_until(began: Instant, lapses: u32) -> Instant {
+    let (now, factor) = (Instant::now(), 1 << lapses.min(10));
+    (now + (now - began).max(LEAST_AFTER_END * factor)).min(began + MOST_AFTER_START * factor)
 }
 
 #[cfg(test)]
@@ -134,12 +147,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_recent_check_is_not_repeated() {
-        assert_eq!(play([400, 500, 0], false).await, (true, 0));
+        assert_eq!(play([0, 9, 0], false).await, (true, 0));
+        assert_eq!(play([40, 39, 0], false).await, (true, 0));
     }
 
     #[tokio::test(start_paused = true)]
     async fn an_old_check_is_repeated_and_obeyed_wherever_the_time_went() {
-        for times in [[1000, 0, 0], [0, 1000, 0], [600, 600, 10]] {
+        for times in [[1000, 0, 0], [0, 11, 0], [40, 41, 40], [5, 800, 5], [900, 101, 10]] {
             assert_eq!(play(times, false).await, (false, 1));
             assert_eq!(play(times, true).await, (true, 1));
         }
@@ -147,15 +161,20 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_check_that_outlasts_its_time_counts_for_nothing_but_slow_ones_stop_no_body() {
-        assert_eq!(play([0, 1000, 3000], true).await, (true, 2));
-        assert_eq!(play([1000, 0, 20_000], true).await, (true, 5));
+        assert_eq!(play([0, 1000, 3000], true).await, (true, 3));
+        assert_eq!(play([1000, 0, 20_000], true).await, (true, 6));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_repeated_check_holds_no_longer_than_the_first() {
+        assert_eq!(play([1000, 11, 0], true).await, (true, 2));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_request_that_was_given_up_does_not_leave_late() {
         let mut kept = None;
         Clearance::unconditional().guard(Bytes::new(), |body| ready(kept.replace(body))).await;
-        sleep(HOLDS_FOR).await;
+        sleep(LEAST_AFTER_END).await;
         assert!(kept.unwrap().await.is_err());
     }
 }

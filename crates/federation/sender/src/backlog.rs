@@ -9,7 +9,7 @@
 mod scout;
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
 };
 
@@ -41,6 +41,8 @@ pub struct Backlog {
     fleeting: VecDeque<Payload>,
     /// While the peer fails, nothing more is taken into memory.
     pub stalled: bool,
+    /// Partitions that have not said what is redacted. Their rooms' payloads wait until they do.
+    pub silent: HashSet<PartitionId>,
 }
 
 #[derive(Default)]
@@ -65,6 +67,10 @@ struct Held {
 impl Held {
     fn bytes(&self) -> usize {
         self.owed.shared.bytes()
+    }
+
+    fn has_to_do_with_events(&self) -> bool {
+        matches!(self.owed.shared.payload, Payload::Pdu(_)) || self.owed.shared.room().is_some()
     }
 
     /// Payloads with the same answer keep their order. A receipt follows its room's events.
@@ -199,11 +205,14 @@ impl Backlog {
     /// What to send next, with at most `most` durable payloads. They stay until it is delivered.
     pub fn next(&mut self, most: usize) -> Option<Transaction> {
         let mut payloads: Vec<_> = self.fleeting.drain(..).collect();
-        let mut places = self.fitting((0..self.held.len()).take(most), payloads.len());
-        let is_full = places.len() < self.held.len();
+        let waits =
+            |held: &Held| self.silent.contains(&held.partition) && held.has_to_do_with_events();
+        let ready = || self.held.iter().enumerate().filter(|(_, held)| !waits(held));
+        let mut places = self.fitting(ready().map(|(place, _)| place).take(most), payloads.len());
+        let is_full = ready().nth(places.len()).is_some();
         if is_full {
             let mut counts = HashMap::<_, usize>::new();
-            let turns = self.held.iter().enumerate().map(|(place, held)| {
+            let turns = ready().map(|(place, held)| {
                 (*counts.entry(held.line()).and_modify(|count| *count += 1).or_default(), place)
             });
             let in_turn = turns.sorted_unstable().map(|(_, place)| place);

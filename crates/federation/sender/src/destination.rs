@@ -1,7 +1,7 @@
 //! Delivers one server's backlog, one transaction at a time.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -18,9 +18,7 @@ use halyard_model::{CommitNo, Error, Frontier, PartitionId, Result};
 use halyard_peers::{Clearance, Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
-    outgoing::{
-        ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadRedactedRows, Slots, owner,
-    },
+    outgoing::{ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, Slots, owner},
 };
 use halyard_runner::{RETRY_PAUSE, back_off, persist};
 use parking_lot::Mutex;
@@ -51,8 +49,9 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const TRIES: usize = 10;
 /// How long a transaction waits to learn whether anything is set aside that should go first.
 const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
+/// Or within twice as long as the partition last took, so that one which is always slow has its turn.
 const REDACTIONS_READ_WITHIN: Duration = Duration::from_secs(1);
-/// What has waited for longer leaves only after a fence, and a look for redactions.
+/// What has waited for longer leaves only after a fence, as every event does.
 const NEW_FOR_MS: u64 = 1000;
 /// After each transaction. So the first event for a server that has had none lately never waits.
 const GATHERING: Duration = Duration::from_millis(200);
@@ -64,6 +63,10 @@ pub struct Destination {
     /// The backlog may have fallen behind, or gained room.
     may_want: Notify,
     heard: Notify,
+    /// A partition has fallen silent.
+    may_ask: Notify,
+    /// How long each partition last took to say what is redacted.
+    answered_in: Mutex<HashMap<PartitionId, Duration>>,
     /// It may be up, and is worth offering what is set aside.
     is_up: Notify,
     was_updated: AtomicBool,
@@ -76,10 +79,30 @@ enum Outcome {
     Indigestible,
 }
 
+/// Why a transaction is not tried again.
+enum Unsent {
+    /// The server fails.
+    GivenUp,
+    /// Some of it must wait for a silent partition, so another is to be made.
+    HeldBack,
+}
+
 impl Destination {
     pub fn new(server: OwnedServerName) -> Self {
         let (backlog, changed, may_want, heard, is_up, was_updated, retired) = Default::default();
-        Self { server, backlog, changed, may_want, heard, is_up, was_updated, retired }
+        let (may_ask, answered_in) = Default::default();
+        Self {
+            server,
+            backlog,
+            changed,
+            may_want,
+            heard,
+            may_ask,
+            answered_in,
+            is_up,
+            was_updated,
+            retired,
+        }
     }
 
     pub fn update(&self, change: impl FnOnce(&mut Backlog)) {
@@ -106,6 +129,7 @@ impl Destination {
         tokio::select! {
             () = self.keep_catching_up(&wants) => {}
             () = self.keep_delivering(&sender) => {}
+            () = self.keep_asking_the_silent(&sender) => {}
             () = self.retired.notified() => {}
         }
     }
@@ -127,7 +151,16 @@ impl Destination {
                 continue;
             };
             let (started, is_full) = (Instant::now(), transaction.is_full);
-            let outcome = self.deliver(sender, &mut transaction, &mut aside, &mut failing).await;
+            let outcome =
+                match self.deliver(sender, &mut transaction, &mut aside, &mut failing).await {
+                    Ok(outcome) => Some(outcome),
+                    Err(Unsent::GivenUp) => None,
+                    // The rest may be in no memory yet.
+                    Err(Unsent::HeldBack) => {
+                        self.resume_reading();
+                        continue;
+                    }
+                };
             has_failed = outcome.is_none();
             match outcome {
                 // Halving finds the payload at fault, so that it alone waits.
@@ -146,7 +179,7 @@ impl Destination {
                         }
                     }
                     self.backlog().delivered(transaction);
-                    self.may_want.notify_one();
+                    self.resume_reading();
                     most = most.saturating_mul(2);
                 }
             }
@@ -154,6 +187,12 @@ impl Destination {
                 tokio::join!(sender.pace.rest(started), sender.cluster.gather(GATHERING));
             }
         }
+    }
+
+    /// Only a transaction that is being tried again may stall the backlog. Without one, nothing would end that.
+    fn resume_reading(&self) {
+        self.backlog().stalled = false;
+        self.may_want.notify_one();
     }
 
     /// Reads on in each partition in which the backlog is behind. One that does not answer holds up
@@ -193,32 +232,33 @@ impl Destination {
         Some(())
     }
 
-    /// `None` if the server fails, and this is not to be tried again.
     async fn deliver(
         &self,
         sender: &Sender,
         transaction: &mut Transaction,
         aside: &mut Aside,
         failing: &mut Failing,
-    ) -> Option<Outcome> {
+    ) -> Result<Outcome, Unsent> {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let age_ms = transaction.waits_since_ms.map_or(0, |at| now_ms().abs_diff(at));
-        let mut new_since =
-            started.checked_sub(Duration::from_millis(age_ms)).filter(|_| age_ms <= NEW_FOR_MS);
+        let is_new = move || age_ms + started.elapsed().as_millis() as u64 <= NEW_FOR_MS;
         let outcome = loop {
-            let is_new = new_since.is_some();
-            let checked_at = new_since.take().unwrap_or_else(Instant::now);
-            if !is_new {
-                self.learn_of_redactions(sender, transaction).await;
-                self.backlog().refresh(transaction);
+            let rows = self.backlog().rows_of(transaction);
+            if rows.keys().any(|partition| self.backlog().silent.contains(partition)) {
+                return Err(Unsent::HeldBack);
             }
-            let transaction = &*transaction;
+            self.backlog().refresh(transaction);
+            let (transaction, rows) = (&*transaction, &rows);
             let check = || {
-                let learnt = self.learn_of_redactions(sender, transaction);
-                learnt.map(|()| self.backlog().is_current(transaction)).boxed()
+                async move {
+                    rows.is_empty() && is_new()
+                        || self.learn_of_redactions(sender, rows).await
+                            && self.backlog().is_current(transaction)
+                }
+                .boxed()
             };
-            let clearance = Clearance { checked_at, check_again: &check };
+            let clearance = Clearance::pending(&check);
             let began = Instant::now();
             let blame = failing.suspicion.blame(began, held_of(transaction), aside.has_refused());
             let attempt = async {
@@ -237,9 +277,9 @@ impl Destination {
                 }
             };
             metrics::counter!("halyard_federation_send_failures_total").increment(1);
-            sender.reachabilities.note_failure(&self.server, &error, transaction.queued_at_ms);
+            sender.reachabilities.note_failure(&self.server, &error, transaction.waits_since_ms);
             // Typing is stale by the next try.
-            let queued_at_ms = transaction.queued_at_ms?;
+            let queued_at_ms = transaction.queued_at_ms.ok_or(Unsent::GivenUp)?;
             let is_stranger = matches!(sender.peers.knows(&self.server).await, Ok(false));
             if is_stranger && place.is_none() {
                 place = sender.strangers.try_acquire().ok();
@@ -248,7 +288,7 @@ impl Destination {
             if is_expired(now_ms().saturating_sub(queued_at_ms), failing_for)
                 || (is_stranger && place.is_none())
             {
-                return None;
+                return Err(Unsent::GivenUp);
             }
             if !std::mem::replace(&mut self.backlog().stalled, true) {
                 tracing::info!(server = %self.server, %error, "cannot deliver; will keep trying");
@@ -263,12 +303,11 @@ impl Destination {
         if matches!(outcome, Outcome::Done) || transaction.held <= 1 {
             *failing = Failing::default();
         }
-        sender.reachabilities.note_success(&self.server);
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
         if std::mem::take(&mut self.backlog().stalled) {
             tracing::info!(server = %self.server, "delivering again");
         }
-        Some(outcome)
+        Ok(outcome)
     }
 
     /// Only the owner is told of redactions, and a node that was paused or cut off may be that no more.
@@ -280,17 +319,72 @@ impl Destination {
         Ok(log)
     }
 
-    /// Word of one may still be on its way. A partition that does not answer stops no other's events.
-    async fn learn_of_redactions(&self, sender: &Sender, of: &Transaction) {
-        let log = &*persist(|| self.confirm_ownership(sender)).await;
-        let rows = self.backlog().rows_of(of);
-        let reads = rows.into_iter().map(|(partition, rows)| async move {
-            let read = sender.cluster.read_partition(log, partition, ReadRedactedRows(rows));
-            let read = sender.cluster.unless_down(partition, read);
-            timeout(REDACTIONS_READ_WITHIN, read).await.ok()??.ok()
+    /// Word of one may still be on its way. Says whether every partition has answered. One that has not
+    /// counts as silent from now on, so that it stops no other's events.
+    async fn learn_of_redactions(
+        &self,
+        sender: &Sender,
+        rows: &HashMap<PartitionId, Vec<CommitNo>>,
+    ) -> bool {
+        let log = &persist(|| self.confirm_ownership(sender)).await;
+        let reads = rows.iter().map(|(&partition, rows)| async move {
+            let took = self.answered_in.lock().get(&partition).copied().unwrap_or_default();
+            let read = self.read_redactions(sender, log.clone(), partition, rows.clone());
+            let has_answered =
+                timeout(REDACTIONS_READ_WITHIN.max(2 * took), read).await == Ok(true);
+            if !has_answered {
+                self.backlog().silent.insert(partition);
+                self.may_ask.notify_one();
+            }
+            has_answered
         });
-        for pdu in join_all(reads).await.into_iter().flatten().flatten() {
+        !join_all(reads).await.contains(&false)
+    }
+
+    /// Says whether the partition has answered.
+    async fn read_redactions(
+        &self,
+        sender: &Sender,
+        log: Arc<Frontier>,
+        partition: PartitionId,
+        rows: Vec<CommitNo>,
+    ) -> bool {
+        let (began, read) = (Instant::now(), sender.redactions.among(log, partition, rows));
+        let Some(Ok(pdus)) = sender.cluster.unless_down(partition, read).await else {
+            return false;
+        };
+        self.answered_in.lock().insert(partition, began.elapsed());
+        for pdu in pdus.iter().cloned() {
             self.backlog().redact(&sender.pool.share(Payload::Pdu(pdu)));
+        }
+        true
+    }
+
+    /// Lets a silent partition's events go again once it answers.
+    async fn keep_asking_the_silent(&self, sender: &Sender) {
+        let (mut reads, mut asking) = (FuturesUnordered::new(), HashSet::new());
+        loop {
+            let silent = self.backlog().silent.clone();
+            reads.extend(silent.into_iter().filter(|it| asking.insert(*it)).map(
+                |partition| async move {
+                    while !self
+                        .read_redactions(sender, sender.feed.current(), partition, Vec::new())
+                        .await
+                    {
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    // Its rows may be what cannot be read.
+                    sleep(SHORTEST_PAUSE).await;
+                    partition
+                },
+            ));
+            tokio::select! {
+                Some(partition) = reads.next() => {
+                    asking.remove(&partition);
+                    self.update(|backlog| _ = backlog.silent.remove(&partition));
+                }
+                () = self.may_ask.notified() => {}
+            }
         }
     }
 
@@ -314,13 +408,12 @@ impl Destination {
                 return Ok(());
             };
             let read = || try_join_all(taken.iter().map(|it| as_it_reads(sender, it)));
-            let checked_at = Instant::now();
             let Ok(payloads) = read().await else {
                 aside.unreadable(Instant::now());
                 return Ok(());
             };
             let check = || read().map(|now| now.is_ok_and(|now| now == payloads)).boxed();
-            let clearance = Clearance { checked_at, check_again: &check };
+            let clearance = Clearance::pending(&check);
             let offered = self.offer(sender, (rand::random(), &payloads, clearance), 1, blame);
             let Some(outcome) = offered.await? else { continue };
             match outcome {
@@ -368,7 +461,10 @@ impl Destination {
                 .send_transaction(server, id, payloads, clearance)
                 .await
             {
-                Ok(Receipt::Taken) => return Ok(Some(Outcome::Done)),
+                Ok(Receipt::Taken) => {
+                    sender.reachabilities.note_success(server);
+                    return Ok(Some(Outcome::Done));
+                }
                 Ok(Receipt::Withdrawn) => return Ok(None),
                 Ok(Receipt::Refused(error)) => (error, true),
                 Ok(Receipt::Failed(error)) if blame < Blame::Failures => {
@@ -384,6 +480,7 @@ impl Destination {
             if !matches!(empty.await, Ok(Receipt::Taken)) {
                 return Err((error, Trouble::TakesNothing));
             }
+            sender.reachabilities.note_success(server);
             if is_final {
                 break;
             }
@@ -423,6 +520,7 @@ fn held_of(Transaction { payloads, held, .. }: &Transaction) -> &[Payload] {
 }
 
 fn is_expired(age_ms: u64, failing_for: Duration) -> bool {
+    fail::fail_point!("sender.expired", |_| true);
     age_ms > KEPT_FOR_MS && failing_for > TRIED_AT_LEAST
 }
 

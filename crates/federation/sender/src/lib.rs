@@ -18,6 +18,7 @@ mod pace;
 mod pool;
 mod queue;
 mod reachability;
+mod redactions;
 mod shift;
 mod turns;
 mod unread;
@@ -33,7 +34,9 @@ pub use nudges::send_fleeting;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
-use crate::{pace::Pace, pool::Pool, reachability::Reachabilities, shift::Shift};
+use crate::{
+    pace::Pace, pool::Pool, reachability::Reachabilities, redactions::Redactions, shift::Shift,
+};
 
 /// A user can address any name, and each that fails would be held in memory for days.
 const STRANGERS_RETRIED: usize = 128;
@@ -46,6 +49,7 @@ struct Sender {
     pace: Arc<Pace>,
     pool: Arc<Pool>,
     reachabilities: Reachabilities,
+    redactions: Arc<Redactions>,
     /// Absent while this node serves no slot.
     shift: Arc<RwLock<Option<Arc<Shift>>>>,
     /// A place for each failing server that we have never heard from.
@@ -57,6 +61,7 @@ pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
     let strangers = Arc::new(Semaphore::new(STRANGERS_RETRIED));
     let sender = Sender {
         reachabilities: Reachabilities::serve(cluster.network()),
+        redactions: Arc::new(Redactions::new(cluster.clone())),
         cluster,
         feed,
         peers,

@@ -108,6 +108,21 @@ async fn only_so_many_failing_strangers_are_retried_and_none_loses_a_message() -
 }
 
 #[tokio::test]
+async fn a_server_whose_queue_was_cut_down_is_sent_to_again_when_it_returns() -> Result<()> {
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    // The seven days are over at the second failure.
+    launch.wrapper = ["env", "FAILPOINTS=sender.expired=1*off->return"].map(Into::into).into();
+    let s = Stage::launch(launch).await?;
+    gets_in_order(&s.far, &s.chatter(1, 1).await?).await?;
+    s.far.set_offline(true);
+    let mut said = s.chatter(1, 1).await?;
+    eventually("it is set aside", || s.server.log().contains("would not take")).await?;
+    s.far.set_offline(false);
+    said.extend(s.chatter(1, 1).await?);
+    gets_in_order(&s.far, &said).await
+}
+
+#[tokio::test]
 async fn a_payload_that_a_server_refuses_for_a_while_reaches_it_afterwards() -> Result<()> {
     others_pass_a_payload_that_gets(413, Stage::start(Topology::Serve).await?).await
 }

@@ -246,6 +246,24 @@ fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
 }
 
 #[test]
+fn a_silent_partition_holds_back_only_its_events_and_their_receipts() {
+    let event = |room| Payload::Pdu(Json::of(&json!({ "room_id": room })));
+    let edu = |kind| Payload::Edu(Json::of(&json!({ "edu_type": kind, "content": { "!a": {} } })));
+    let (receipt, mail) = (edu("m.receipt"), edu("m.direct_to_device"));
+    let owed = |payload: &Payload| Owed { shared: Shared::new(payload.clone()), queued_at_ms: 0 };
+    let mut backlog = Backlog::default();
+    backlog.offer(PARTITION, CommitNo(1), [&event("!a"), &receipt, &mail].map(owed).into());
+    backlog.offer(PartitionId(1), CommitNo(1), vec![owed(&event("!b"))]);
+    backlog.silent.insert(PARTITION);
+    let transaction = backlog.next(usize::MAX).unwrap();
+    assert_eq!((&*transaction.payloads, transaction.is_full), (&[mail, event("!b")][..], false));
+    backlog.delivered(transaction);
+    assert!(backlog.next(usize::MAX).is_none() && !backlog.is_settled());
+    backlog.silent.clear();
+    assert_eq!(backlog.next(usize::MAX).unwrap().payloads, [event("!a"), receipt]);
+}
+
+#[test]
 fn a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition() {
     let event = |room, n| Payload::Pdu(Json::of(&json!({ "room_id": room, "n": n })));
     let row = |payload| vec![Owed { shared: Shared::new(payload), queued_at_ms: 0 }];
