@@ -3,7 +3,11 @@
 //! Whoever has the memory may need that thing, which would be a deadlock. And a request may wait
 //! only for its own user's other answers, which that user is free not to read.
 
-use std::{cell::Cell, future::poll_fn, pin::pin};
+use std::{
+    cell::Cell,
+    future::poll_fn,
+    pin::{Pin, pin},
+};
 
 use halyard_model::Result;
 use tokio::{
@@ -29,14 +33,18 @@ pub(crate) async fn wait_for_memory<F: Future>(wait: F) -> F::Output {
 }
 
 /// Keeps `shared`, such as a lock or a place, while `work` runs, but not once that waits for memory.
-pub async fn holding<F: Future>(shared: impl Sized, work: F) -> F::Output {
-    let (mut shared, mut work) = (Some(shared), pin!(work));
-    poll_fn(|cx| {
+///
+/// Here and below, `work` is borrowed, because each layer that owned it would double its size.
+pub fn holding<F: Future>(
+    shared: impl Sized,
+    mut work: Pin<&mut F>,
+) -> impl Future<Output = F::Output> {
+    let mut shared = Some(shared);
+    poll_fn(move |cx| {
         let (before, polled) = (WAITS.get(), work.as_mut().poll(cx));
-        shared.take_if(|_| WAITS.get() != before);
+        shared.take_if(|_| WAITS.get() != before || polled.is_ready());
         polled
     })
-    .await
 }
 
 /// A value that several requests need, and one of them reads.
@@ -54,7 +62,7 @@ impl<T> Default for SharedRead<T> {
 }
 
 impl<T: Clone> SharedRead<T> {
-    pub async fn get_or_read(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
+    pub async fn get_or_read(&self, read: Pin<&mut impl Future<Output = Result<T>>>) -> Result<T> {
         let leading = async {
             let lead = self.lead.lock().await;
             let read = async {
@@ -63,7 +71,7 @@ impl<T: Clone> SharedRead<T> {
                     None => read.await.inspect(|value| _ = self.value.set(value.clone())),
                 }
             };
-            holding(lead, read).await
+            holding(lead, pin!(read)).await
         };
         tokio::select! {
             biased;
@@ -94,7 +102,7 @@ mod tests {
             reads.update(|it| it + 1);
             if reads.get() == 1 { Err(Error::too_large("")) } else { Ok(7) }
         };
-        let all = join_all((0..10).map(|_| shared.get_or_read(read()))).await;
+        let all = join_all((0..10).map(async |_| shared.get_or_read(pin!(read())).await)).await;
         assert_eq!((all.iter().flatten().count(), reads.get()), (9, 2));
     }
 
@@ -108,7 +116,8 @@ mod tests {
                 answer_for(Principal::named(user));
                 charge(holds).await?;
                 sleep(after).await;
-                let value = shared.get_or_read(async { charge(2 << 20).await.map(|()| 7) }).await;
+                let value =
+                    shared.get_or_read(pin!(async { charge(2 << 20).await.map(|()| 7) })).await;
                 let took = began.elapsed();
                 // Its client does not read.
                 sleep(100 * SECOND).await;

@@ -4,6 +4,8 @@
 //! not suffice, the caller sets more memory aside and asks again. Each allowance is many times the
 //! last, so the attempts that were cut short add little to a large read.
 
+use std::pin::pin;
+
 use halyard_budget::{self as budget, Class, largest_answer, memory_for};
 use halyard_model::{Error, Frontier, PartitionId, Result};
 use halyard_protocol::{Allowance, Measured, Query, Read};
@@ -23,10 +25,10 @@ pub async fn read<Q: Query>(
     partition: PartitionId,
     query: &Q,
 ) -> Result<Q::Reply> {
-    let read = || read_reply(links, batches, frontier, partition, query);
+    let read = pin!(read_reply(links, batches, frontier, partition, query));
     match postcard::experimental::serialized_size(query).unwrap_or_default() {
-        ..LARGE_QUERY_BYTES => read().await,
-        bytes => Box::pin(budget::asking(bytes, read())).await,
+        ..LARGE_QUERY_BYTES => read.await,
+        bytes => Box::pin(budget::asking(bytes, read)).await,
     }
 }
 

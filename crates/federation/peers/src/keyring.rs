@@ -4,9 +4,10 @@
 
 mod notary;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
+use halyard_budget::with_tab;
 use halyard_cluster::Cluster;
 use halyard_model::{Error, PartitionId, Result};
 use halyard_protocol::{
@@ -393,7 +394,9 @@ impl Peers {
     }
 
     async fn ask_server(&self, server: &ServerName) -> Result<Vec<ServerKey>> {
-        let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await;
+        // Others wait for this, so it must not wait in its caller's lines for memory or a connection.
+        let asking = pin!(self.send_within(server, get_server_keys::v2::Request::new(), FETCH));
+        let answer = with_tab(asking).await;
         let answer = answer.map_err(without_waiting)?;
         let published = keys::published(server, &answer.server_key, now_ms())?;
         self.keep_document(server, &answer.server_key).await;
@@ -409,7 +412,7 @@ impl Peers {
     ) -> Result<Vec<ServerKey>> {
         let query = [(server.to_owned(), wanted)].into();
         let query = get_remote_server_keys_batch::v2::Request::new(query);
-        let documents = self.send_within(notary, query, FETCH).await?.server_keys;
+        let documents = with_tab(pin!(self.send_within(notary, query, FETCH))).await?.server_keys;
         let signed = documents.iter().filter_map(|document| {
             let signatures = document.deserialize().ok()?.signatures.remove(notary)?;
             let keys = signatures.keys().map(ToString::to_string).collect();

@@ -1,8 +1,11 @@
 //! The state that a worker's tasks share.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64},
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64},
+    },
 };
 
 use halyard_answer::Tokens;
@@ -219,7 +222,7 @@ impl<B: Backend> Shared<B> {
             }
             Err(_) => None,
         };
-        halyard_budget::holding(permit, self.backend.read(frontier, partition, query)).await
+        halyard_budget::holding(permit, pin!(self.backend.read(frontier, partition, query))).await
     }
 }
 

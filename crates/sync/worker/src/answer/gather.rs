@@ -3,7 +3,7 @@
 //! Each lazy client's first answer needs its own member event, and a large room has only three
 //! replicas to ask. So one read is under way at a time, and the next is for all who came meanwhile.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use halyard_answer::StateList;
 use halyard_budget::{SharedRead, holding};
@@ -34,7 +34,7 @@ impl Gathering {
             next.users.lock().extend(users.iter().map(|&user| user.to_owned()));
             next.clone()
         };
-        let read = async {
+        let read = pin!(async {
             let gathering = self.gathering.lock().await;
             // A round is closed already if the caller that began to read it has gone.
             if let mut next = self.next.lock()
@@ -44,11 +44,11 @@ impl Gathering {
             }
             let users = round.users.lock().clone();
             // A refusal or a lack of memory is the reader's own, and the next one tries.
-            match holding(gathering, read(users)).await {
+            match holding(gathering, pin!(read(users))).await {
                 Err(error) if !matches!(error, Error::Unavailable(_)) => Err(error),
                 read => Ok(read),
             }
-        };
+        });
         round.read.get_or_read(read).await?
     }
 }

@@ -8,6 +8,7 @@
 use std::{
     any::Any,
     collections::HashMap,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -225,7 +226,7 @@ impl Memo {
             let shared = self.reads.lock().entry(key.clone()).or_default().clone();
             let reader = Reader { memo: self, key: &key, read: Some(shared) };
             let shared = reader.read.as_ref().expect("it is taken only by drop");
-            let read = async {
+            let read = pin!(async {
                 let held = match self.kept.get(&key) {
                     Some(held) => held,
                     None => {
@@ -238,7 +239,7 @@ impl Memo {
                 // Whoever comes after the value has been forgotten must not get it.
                 self.reads.lock().remove(&key);
                 Ok(held)
-            };
+            });
             shared.get_or_read(read).await.map(typed)
         };
         Box::pin(reading).await
