@@ -15,4 +15,4 @@ Any request that the server takes counts as its return. `servers health` now giv
 Nothing was stored wrongly: the rows stayed in their queues.
 
 ## Test
-`a_server_whose_queue_was_cut_down_is_sent_to_again_when_it_returns`.
+`a_server_whose_queue_was_cut_down_is_sent_to_again_when_it_returns`, and `fixed/federation/oldest_owed_is_the_newest.py`.

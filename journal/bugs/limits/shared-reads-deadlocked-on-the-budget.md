@@ -20,7 +20,9 @@ places for catching up were held in the same way, and a round passed its reader'
 | Give the right up, and read on alone | A crowd that needs one huge fact would queue for memory and each read it |
 | **Give it up, and take whichever value comes first** | Chosen |
 
-While memory is short, several requests may begin the same read. Each miss takes one more lock.
+While memory is short, several requests may begin the same read. Each miss takes one more lock. On four cores, 24 users with 700 rooms each now return within 8 s.
+
+The first version passed the read's future by value through each layer. Every layer doubled it, to 900 KB, and a node without optimization overflowed its stack. They now borrow it.
 
 ## Test
 `fixed/limits/unread_answers_hold_up_a_shared_read.py`, and the tests in `crates/base/budget/src/sharing.rs`.

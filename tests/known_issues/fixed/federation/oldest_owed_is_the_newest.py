@@ -1,6 +1,7 @@
 """`servers health` gives the age of the oldest payload that a server is owed (docs/federation.md, "When another server is down").
 
-Another server is down. Ann sends it a to-device message, and five hours later another. After a restart both are in one transaction, which fails.
+Another server is down. Ann sends it a to-device message, and five hours later another.
+After a restart both are in one transaction, which fails.
 With `--control` the node does not restart again.
 """
 
