@@ -16,7 +16,7 @@ reserve together, and nothing bounded connections to other servers, bridges or b
 | Refuse any socket whose number is above a mark | Exact for `accept`. Thousands of connects pass the check before the first has its socket, and it is not fair |
 | **Own each connection, over `hyper`'s HTTP/1.1 client** | Chosen. One task has the turn and the socket, so both end together |
 
-Only the last was built. Providers, buckets and previews keep `reqwest`, the first two because they may go through the machine's proxy. They take a turn for each request, as
+Only the last was built. Our own client first dropped a password in a listed URL, which `reqwest` had turned into a header. Providers, buckets and previews keep `reqwest`, the first two because they may go through the machine's proxy. They take a turn for each request, as
 mail and the directory do, and keep at most 4, 32 and no idle connections.
 
 ## Who goes first
@@ -25,6 +25,8 @@ A bound alone lets hung servers keep a healthy one from being asked. So requests
 
 - Cutting off whatever is older than 2 s never ends when a thousand healthy servers each take 5 s. So a host is expected to take as long as it last did, and a waiting request
   cuts off only what is twice as old as that.
+- That was not enough. A model-run test sent to 1,000 new hung servers a second, and each cut off an honest one that took 3 s, for 46 s in all. Hosts that answered the last time
+  now count as another asker's. A server that we have never reached still waits among the hung ones, because all transactions are the sender's and no user's.
 - What a host is expected to take is kept for each asker. Otherwise one user could make a host count as slow for all.
 - Discovery shared one lookup among all askers. One with a long line of his own would have held up the others, and had his wait remembered as the server's failure. The lookup is now shared by asker.
 - A connection counts as four files until its name is resolved, and as two while addresses of both kinds race.

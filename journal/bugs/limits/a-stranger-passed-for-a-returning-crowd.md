@@ -10,7 +10,8 @@ Any sync with a `since` counted as a returning device, and a `since` in Synapse'
 
 ## Fix
 Only a `since` that this cluster has signed counts. The access token cannot be checked first, because that needs the very load for which the crowd waits.
-Devices that come over from Synapse no longer hold messages back. Someone who has once had an account can still gather a crowd.
+Devices that come over from Synapse no longer hold messages back. A model-run test then made a crowd of one old token, so a device now counts once.
+Someone who has logged in 256 times can still gather one.
 
 ## Test
 `only_a_crowd_with_our_own_sync_tokens_holds_writes_back_after_a_start`.

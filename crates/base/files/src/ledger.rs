@@ -9,6 +9,9 @@
 //!
 //! A host that was cut off is expected to take that long. So slow hosts get ever more time, and cannot
 //! keep cutting each other off.
+//!
+//! Anybody can name any number of hosts that hang. So an asker's requests to hosts that answered the last
+//! time count as those of an asker of their own.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -37,6 +40,9 @@ pub struct Claim {
 
 struct Request<T> {
     claim: Claim,
+    /// Its asker and its host, as they were named.
+    key: (u64, u64),
+    is_answered: bool,
     expected: Duration,
     stage: Stage,
     handle: T,
@@ -65,15 +71,18 @@ pub struct Ledger<T> {
     askers: HashMap<u64, Asker>,
     /// The askers who wait, by what they hold and then by their turn.
     line: BTreeMap<(usize, u64), u64>,
-    /// By asker too, so that nobody can give a host a bad name with others.
-    took: Cache<(u64, u64), Duration>,
+    /// How long a host last took, by asker too, so that nobody can give it a bad name with others. Those
+    /// that answered are kept apart, where no number of others can displace them.
+    unanswered: Cache<(u64, u64), Duration>,
+    answered: Cache<(u64, u64), Duration>,
     counter: u64,
 }
 
 impl<T> Ledger<T> {
     pub fn new(margin: usize) -> Self {
         let (held, requests, askers, line, counter) = Default::default();
-        Self { margin, held, requests, askers, line, took: Cache::new(HOSTS_REMEMBERED), counter }
+        let [unanswered, answered] = [HOSTS_REMEMBERED; 2].map(Cache::new);
+        Self { margin, held, requests, askers, line, unanswered, answered, counter }
     }
 
     pub fn held(&self) -> usize {
@@ -84,14 +93,29 @@ impl<T> Ledger<T> {
         self.requests.is_empty()
     }
 
-    pub fn enter(&mut self, claim: Claim, handle: T, now: Instant) -> Id {
-        let expected = self.took.get(&(claim.asker, claim.host)).map_or(SHORTEST_TURN, |it| *it);
+    pub fn enter(&mut self, mut claim: Claim, handle: T, now: Instant) -> Id {
+        let key = (claim.asker, claim.host);
+        let answered = self.answered.get(&key).inspect(|_| claim.asker = !claim.asker);
+        let expected = answered.or(self.unanswered.get(&key)).map_or(SHORTEST_TURN, |it| *it);
         self.counter += 1;
         let (id, due) = (self.counter, now + expected * GIVES_WAY);
-        self.requests
-            .insert(id, Request { claim, expected, stage: Stage::Waiting { due }, handle });
+        self.requests.insert(
+            id,
+            Request {
+                claim,
+                key,
+                is_answered: false,
+                expected,
+                stage: Stage::Waiting { due },
+                handle,
+            },
+        );
         self.change(claim.asker, |asker| _ = asker.waiting.insert((due, id)));
         id
+    }
+
+    pub fn note_answer(&mut self, id: Id) {
+        self.requests.get_mut(&id).expect("it has not left").is_answered = true;
     }
 
     /// A request that has begun needs no more than `files` from now on.
@@ -103,7 +127,9 @@ impl<T> Ledger<T> {
     }
 
     pub fn leave(&mut self, id: Id, now: Instant) {
-        let Some(Request { claim, expected, stage, .. }) = self.requests.remove(&id) else {
+        let Some(Request { claim, key, is_answered, expected, stage, .. }) =
+            self.requests.remove(&id)
+        else {
             return;
         };
         match stage {
@@ -113,7 +139,12 @@ impl<T> Ledger<T> {
             Stage::Begun { at, .. } => {
                 // One that is given up soon says little about its host.
                 let took = (now - at).max(expected / 2).min(LONGEST_EXPECTED);
-                self.took.insert((claim.asker, claim.host), took);
+                let (kept, other) = match is_answered {
+                    true => (&mut self.answered, &mut self.unanswered),
+                    false => (&mut self.unanswered, &mut self.answered),
+                };
+                kept.insert(key, took);
+                other.remove(&key);
                 self.change(claim.asker, |asker| {
                     asker.begun.remove(&(at, id));
                     asker.held -= claim.files;

@@ -110,6 +110,11 @@ impl Turn {
         Self { id, origin: origin.into(), signals }
     }
 
+    /// The host has begun to answer.
+    pub fn note_answer(&self) {
+        STATE.lock().ledger.note_answer(self.id);
+    }
+
     /// No more than `files` are needed from now on.
     pub fn shrink_to(&self, files: usize) {
         let mut state = STATE.lock();

@@ -17,15 +17,17 @@ use std::{
     time::Duration,
 };
 
+use base64::{Engine, engine::general_purpose::STANDARD};
 use halyard_files::{Idle, Turn};
 use http::{
     HeaderValue, Uri,
-    header::{ACCEPT, HOST, USER_AGENT},
+    header::{ACCEPT, AUTHORIZATION, HOST, USER_AGENT},
 };
 use http_body_util::BodyExt;
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
+use percent_encoding::percent_decode_str;
 use reqwest::{Body, Request, Response, Url, dns::Resolve};
 use rustls::{ClientConfig, pki_types::CertificateDer};
 use rustls_platform_verifier::Verifier;
@@ -158,6 +160,7 @@ impl Dialer {
                 () = reply.as_mut().expect("it is taken below").closed() => return Ok(None),
                 asked = asking => asked?,
             };
+            turn.note_answer();
             _ = reply.take().map(|reply| reply.send(Ok(answer)));
             let Some(mut connection) = connection else { return Ok(None) };
             // It is ready for another request once the body has been read.
@@ -218,6 +221,14 @@ fn on_the_wire(mut request: Request) -> io::Result<http::Request<Body>> {
         .header(ACCEPT, HeaderValue::from_static("*/*"))
         .body(body)
         .map_err(io::Error::other)?;
-    sent.headers_mut().extend(std::mem::take(request.headers_mut()));
+    if !url.username().is_empty() || url.password().is_some() {
+        let login = format!("{}:{}", url.username(), url.password().unwrap_or_default());
+        let basic =
+            format!("Basic {}", STANDARD.encode(Vec::from_iter(percent_decode_str(&login))));
+        sent.headers_mut().insert(AUTHORIZATION, basic.try_into().map_err(io::Error::other)?);
+    }
+    for (name, value) in request.headers() {
+        sent.headers_mut().append(name, value.clone());
+    }
     Ok(sent)
 }

@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use halyard_answer::DeviceTag;
 use halyard_budget::overloaded;
 use halyard_model::Result;
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ const LAP: (usize, Duration) = (32, Duration::from_secs(3));
 
 pub struct Rush {
     state: Mutex<State>,
+    /// Those that wait, up to a crowd, so that one device's token cannot make one.
+    devices: Mutex<Vec<DeviceTag>>,
     has_ended: Notify,
 }
 
@@ -88,11 +91,15 @@ impl State {
 /// A device with a sync token that this cluster has signed, whose user is being loaded.
 pub struct Returning<'a> {
     rush: &'a Rush,
+    listed: Option<DeviceTag>,
     pub is_served: bool,
 }
 
 impl Drop for Returning<'_> {
     fn drop(&mut self) {
+        if let Some(device) = self.listed {
+            self.rush.devices.lock().retain(|it| *it != device);
+        }
         if self.rush.state.lock().leave(Instant::now(), self.is_served) {
             self.rush.has_ended.notify_waiters();
         }
@@ -103,7 +110,7 @@ impl Rush {
     pub fn new(started: Instant) -> Self {
         let (ready, gathered, waiting, served, laps, is_over) = Default::default();
         let state = State { started, ready, gathered, waiting, served, laps, is_over };
-        Self { state: Mutex::new(state), has_ended: Notify::new() }
+        Self { state: Mutex::new(state), devices: Mutex::default(), has_ended: Notify::new() }
     }
 
     /// The log answers, and the worker has every roster.
@@ -111,9 +118,17 @@ impl Rush {
         self.state.lock().ready.get_or_insert_with(Instant::now);
     }
 
-    pub fn join(&self) -> Returning<'_> {
+    /// `None` if that device is waiting already.
+    pub fn join(&self, device: DeviceTag) -> Option<Returning<'_>> {
+        let mut devices = self.devices.lock();
+        if devices.contains(&device) {
+            return None;
+        }
+        let listed = (devices.len() < CROWD).then_some(device);
+        devices.extend(listed);
+        drop(devices);
         self.state.lock().arrive(Instant::now());
-        Returning { rush: self, is_served: false }
+        Some(Returning { rush: self, listed, is_served: false })
     }
 
     fn holds_until(&self) -> Option<Instant> {

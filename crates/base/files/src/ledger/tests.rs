@@ -90,3 +90,20 @@ fn borrowed_files_come_back() {
     }
     assert_eq!(cuts, 40);
 }
+
+#[test]
+fn a_slow_host_that_has_answered_is_not_held_up_by_any_number_of_new_ones() {
+    let (start, mut ledger) = (Instant::now(), Ledger::new(FILES / 8));
+    let (claim, at) = (|host| Claim { asker: 1, host, files: 1 }, |s| start + SHORTEST_TURN * s);
+    let first = ledger.enter(claim(0), 0, at(0));
+    ledger.deal(FILES, at(0), |_| {});
+    ledger.note_answer(first);
+    ledger.leave(first, at(3));
+    (1..3000).for_each(|host| _ = ledger.enter(claim(host), host, at(3)));
+    ledger.deal(FILES, at(3), |_| {});
+    ledger.enter(claim(0), 0, at(3));
+    let (mut begun, mut cut) = (Vec::new(), Vec::new());
+    ledger.deal(FILES, at(3), |host| begun.push(*host));
+    ledger.make_room(FILES, at(6), |host| cut.push(*host));
+    assert!(begun == [0] && !cut.is_empty() && !cut.contains(&0));
+}

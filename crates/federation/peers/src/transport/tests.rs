@@ -243,3 +243,17 @@ async fn a_connection_is_closed_on_time_though_nobody_reads_and_its_answer_then_
     socket.read_to_end(&mut Vec::new()).await.unwrap();
     assert!(response.unwrap().bytes().await.unwrap_err().is_timeout());
 }
+
+#[tokio::test]
+async fn a_password_in_a_listed_url_is_sent_beside_the_signature() {
+    let net = Internet::new();
+    let logins = async |headers: http::HeaderMap| {
+        let logins = headers.get_all(AUTHORIZATION).iter().map(|it| &it.to_str().unwrap()[..14]);
+        Vec::from_iter(logins).join(", ")
+    };
+    let address = net.listen("127.0.0.1", Router::new().route("/in/host", get(logins))).await;
+    let mut settings = net.settings();
+    settings.peers.insert("a.test".try_into().unwrap(), format!("https://ann:p%40@{address}/in"));
+    let sent = net.ask_with(&settings, ANYWHERE, "a.test").await.unwrap();
+    assert_eq!(sent, "Basic YW5uOnBA, X-Matrix origi");
+}

@@ -218,9 +218,12 @@ impl<B: Backend> Worker<B> {
         }
         let is_cold = || self.0.known_user(&access.user).is_none_or(|it| it.loaded_at().is_none());
         // The access token cannot be checked before its user is loaded, and anyone can make up Synapse's `since`.
-        let has_synced = matches!(&poller.token, Ok(Some(token)) if !token.is_of_synapse());
-        let is_returning = !has_parked && has_synced && is_cold();
-        let mut returning = is_returning.then(|| self.0.rush.join());
+        let mut returning = match &poller.token {
+            Ok(Some(token)) if !has_parked && !token.is_of_synapse() && is_cold() => {
+                self.0.rush.join(token.device)
+            }
+            _ => None,
+        };
         loop {
             let user = match &poller.listener {
                 Some(listener) => listener.user.clone(),

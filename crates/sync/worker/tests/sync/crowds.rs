@@ -182,14 +182,19 @@ async fn a_device_that_another_worker_has_just_answered_is_loaded_ahead_of_the_c
 
 #[tokio::test(start_paused = true)]
 async fn only_a_crowd_with_our_own_sync_tokens_holds_writes_back_after_a_start() {
-    for is_made_up in [false, true] {
-        let world = World::new();
-        let mut ann = Client::new(&world, "ann");
-        ann.sync(&world.worker()).await;
-        if is_made_up {
-            ann.params.since = Some("s1_1_1_1_1_1_1_1_1".into());
+    for (devices, is_made_up, holds) in [(300, false, true), (300, true, false), (1, false, false)]
+    {
+        let (world, mut crowd) = (World::new(), Vec::new());
+        let former = world.worker();
+        for nth in 0..devices {
+            let access_token = world.log_in("ann", &format!("device{nth}"));
+            let mut device = Client { access_token, ..Client::new(&world, "ann") };
+            device.sync(&former).await;
+            if is_made_up {
+                device.params.since = Some("s1_1_1_1_1_1_1_1_1".into());
+            }
+            crowd.extend(vec![device; 300 / devices]);
         }
-        let crowd = vec![ann; 300];
         let worker = world.worker();
         let returning = join_all(crowd.iter().map(|client| client.ask(&worker)));
         let write = async {
@@ -197,6 +202,6 @@ async fn only_a_crowd_with_our_own_sync_tokens_holds_writes_back_after_a_start()
             worker.let_devices_return(Duration::ZERO).await
         };
         world.lock().delays_ms = vec![100; 1000];
-        assert_eq!(tokio::join!(returning, write).1.is_ok(), is_made_up);
+        assert_eq!(tokio::join!(returning, write).1.is_err(), holds);
     }
 }
