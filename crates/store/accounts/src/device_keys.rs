@@ -13,7 +13,7 @@ use ruma::{
 };
 
 use crate::{
-    AnnounceKeys, copies, devices, pre_keys,
+    AnnounceKeys, copies, devices, discarded_keys, pre_keys,
     signed::SignedKey,
     tables::{DEVICES, DeviceRow, KEY_COUNTS, KEY_STREAMS, SIGNING_KEYS},
 };
@@ -81,7 +81,7 @@ fn set_identity(
             keys.add_signatures_of(&stored)?;
         } else if stored.public_keys() != keys.public_keys() {
             // Nobody could open a session that began with the old identity's one-time keys.
-            pre_keys::clear(txn, user, device);
+            discarded_keys::discard(txn, user, device);
             *counts = KeyCounts::default();
         }
     }

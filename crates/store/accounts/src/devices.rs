@@ -9,10 +9,10 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
-    dehydrated, delayed, device_keys, inbox,
+    dehydrated, delayed, device_keys, discarded_keys, inbox,
     last_uses::LAST_USES,
     passes::DEVICES_BY_SHARD,
-    pre_keys, pushers, sign_on,
+    pushers, sign_on,
     tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOGOUTS_OF_ALL, SESSIONS},
 };
 
@@ -187,7 +187,7 @@ pub fn remove(txn: &mut Txn, user: &UserId, device: OwnedDeviceId) {
     }
     sign_on::forget_refreshes(txn, user, &device);
     dehydrated::forget(txn, user, &device);
-    pre_keys::clear(txn, user, &device);
+    discarded_keys::discard(txn, user, &device);
     inbox::clear(txn, user, &device);
     pushers::clear(txn, user, &device);
     txn.publish_account(user, AccountChange::SessionEnded(device));

@@ -212,10 +212,17 @@ fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {
             .filter(|number| INBOXES.contains(txn, (&user, &device, number)))
             .collect()
     } else {
-        stored(txn, &user, &device, after, upto).map(|message| message.number).collect()
+        let numbers = || stored(txn, &user, &device, after, upto).map(|message| message.number);
+        let mut first = Vec::from_iter(numbers().take(DISCARDED_A_COMMIT));
+        if first.len() == DISCARDED_A_COMMIT {
+            first.extend(numbers().next_back());
+        }
+        first
     };
-    for number in &numbers {
-        delete(txn, &user, &device, *number);
+    if numbers.len() > DISCARDED_A_COMMIT {
+        txn.enqueue(&EmptyInbox { user: user.clone(), device: device.clone() });
+    } else {
+        numbers.iter().for_each(|number| delete(txn, &user, &device, *number));
     }
     // Not `upto` itself, or a cursor from the future would hide messages yet to come.
     if let Some(last) = numbers.last() {

@@ -23,6 +23,7 @@ mod dehydrated;
 mod delayed;
 mod device_keys;
 mod devices;
+mod discarded_keys;
 mod email;
 mod erasing;
 mod everyone;
@@ -59,6 +60,7 @@ mod whereabouts;
 pub use aliases::delete_all as delete_aliases;
 pub use amending::{amend, end_bridged_sessions};
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
+pub use discarded_keys::DeleteDiscardedKeys;
 pub use files::amend as amend_files;
 pub use for_bridges::{
     all_aliases, has_token, key_counts, room_and_maker, to_device_message, users_after,
@@ -88,6 +90,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     delayed::register(builder);
     device_keys::register(builder);
     devices::register(builder);
+    discarded_keys::register(builder);
     passes::register(builder);
     email::register(builder);
     erasing::register(builder);

@@ -7,13 +7,14 @@
 //! A loss of history may undo a claim, so every key from before one counts as claimed. It may also
 //! undo the upload of a fallback key, so an earlier one counts as used, which has its device replace it.
 
-use halyard_model::{AccountChange, CommitNo, Error, KeyCounts, Result};
-use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn};
+use halyard_model::{AccountChange, CommitNo, Error, Json, KeyCounts, Result};
+use halyard_partition::{Builder, Row, Rows, THIS_COMMIT, Txn};
 use halyard_protocol::accounts::{ClaimKeys, PreKey};
 use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
     check_size,
+    discarded_keys::{Live, discard, read_from},
     tables::{
         FALLBACK_KEYS, KEY_COUNTS, ONE_TIME_KEYS, ONE_TIME_KEYS_REPLACED, ONE_TIME_KEYS_SEEN,
         SeenKey,
@@ -23,10 +24,10 @@ use crate::{
 const MAX_KEY_BYTES: usize = 4096;
 const MAX_ID_BYTES: usize = 255;
 const MAX_ONE_TIME_KEYS: u32 = 10_000;
-const MAX_ALGORITHMS: usize = 16;
+pub const MAX_ALGORITHMS: usize = 16;
 
-type Owner<'a> = (&'a UserId, &'a DeviceId);
-type StoredKey = (OwnedUserId, OwnedDeviceId, String, CommitNo, String);
+pub type Owner<'a> = (&'a UserId, &'a DeviceId);
+pub type StoredKey = (OwnedUserId, OwnedDeviceId, String, CommitNo, String);
 
 pub fn register(builder: &mut Builder) {
     builder.command(claim);
@@ -51,15 +52,19 @@ pub fn add(
     fallback: Vec<PreKey>,
     counts: &mut KeyCounts,
 ) -> Result<()> {
-    drop_doubtful(txn, (user, device), counts)?;
+    let live = Live::for_adding(txn, (user, device));
+    drop_doubtful(txn, (user, device), live, counts)?;
     for key in one_time {
         let fingerprint = fingerprint(&key)?;
         let PreKey { algorithm, name, key } = key;
         let id = (user, device, &algorithm, &name);
         let replaced = |it| (user, device, &algorithm, &name, u128::from_be_bytes(it));
-        match ONE_TIME_KEYS_SEEN.get(txn, id) {
+        let was_replaced = |txn: &Txn| {
+            read_from(live.one_time, &ONE_TIME_KEYS_REPLACED, txn, replaced(fingerprint)).is_some()
+        };
+        match read_from(live.one_time, &ONE_TIME_KEYS_SEEN, txn, id) {
             Some(seen) if seen.fingerprint == fingerprint => continue,
-            Some(_) if ONE_TIME_KEYS_REPLACED.contains(txn, replaced(fingerprint)) => continue,
+            Some(_) if was_replaced(txn) => continue,
             Some(seen) if !seen.claimed => {
                 let message = format!("{algorithm}:{name} already names a different key");
                 return Err(Error::invalid_param(message));
@@ -73,7 +78,7 @@ pub fn add(
     }
     for key in fallback {
         let identity = (&key.name, fingerprint(&key)?);
-        let stored = FALLBACK_KEYS.get(txn, (user, device, &key.algorithm));
+        let stored = fallback_key(txn, (user, device), live, &key.algorithm);
         if stored.is_some_and(|old| fingerprint(&old).is_ok_and(|was| (&old.name, was) == identity))
         {
             continue;
@@ -100,7 +105,7 @@ pub fn replace(
     fallback: Vec<(PreKey, bool)>,
 ) -> Result<()> {
     if KEY_COUNTS.get(txn, (user, device)).is_some() {
-        clear(txn, user, device);
+        discard(txn, user, device);
     }
     let (mut counts, keys) = (KeyCounts::default(), fallback.iter().map(|(key, _)| key.clone()));
     add(txn, (user, device), one_time, keys.collect(), &mut counts)?;
@@ -114,7 +119,9 @@ pub fn replace(
 
 /// For a restore. Unlike a one-time key, a fallback key may be given out again.
 pub fn copy_fallback(from: &Rows, txn: &mut Txn, owner: Owner) {
-    for row in FALLBACK_KEYS.scan(from, owner) {
+    let live = Live::of(from, owner);
+    let keys = FALLBACK_KEYS.scan(from, owner).filter(|row| row.commit >= live.fallback);
+    for row in keys.take(MAX_ALGORITHMS) {
         FALLBACK_KEYS.put(txn, &row.key, &row.value);
     }
     // A claim finds the fallback key by this row.
@@ -130,24 +137,52 @@ pub fn set_counts(txn: &mut Txn, (user, device): Owner, counts: KeyCounts) {
     }
 }
 
-pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
-    ONE_TIME_KEYS.clear(txn, (user, device));
-    ONE_TIME_KEYS_SEEN.clear(txn, (user, device));
-    ONE_TIME_KEYS_REPLACED.clear(txn, (user, device));
-    FALLBACK_KEYS.clear(txn, (user, device));
+fn fallback_key(rows: &Rows, (user, device): Owner, live: Live, algorithm: &str) -> Option<PreKey> {
+    read_from(live.fallback, &FALLBACK_KEYS, rows, (user, device, algorithm))
+}
+
+/// Oldest first.
+fn unclaimed<'a>(
+    rows: &'a Rows,
+    (user, device): Owner<'a>,
+    live: Live,
+    algorithm: &'a str,
+) -> impl Iterator<Item = Row<StoredKey, Json>> {
+    let from = |commit: CommitNo| (user, device, algorithm, commit);
+    ONE_TIME_KEYS.range(rows, from(live.one_time)..=from(THIS_COMMIT))
+}
+
+fn doubtful<'a>(
+    txn: &'a Txn,
+    owner: Owner<'a>,
+    live: Live,
+    counts: &'a KeyCounts,
+) -> impl Iterator<Item = StoredKey> {
+    counts.one_time.iter().filter(|(_, left)| **left > 0).flat_map(move |(algorithm, _)| {
+        let stored = unclaimed(txn, owner, live, algorithm).map(|row| row.key);
+        stored.take_while(move |key| txn.may_have_lost_after(key.3))
+    })
 }
 
 fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey)>> {
     if command.algorithms.len() > 20 {
         txn.need_time()?;
     }
-    let mut claimed = Vec::new();
+    let (mut claimed, mut dropped) = (Vec::new(), 0);
     for (device, algorithm) in command.algorithms {
         let owner = (&*command.user, &*device);
         let Some(mut counts) = KEY_COUNTS.get(txn, owner) else { continue };
-        drop_doubtful(txn, owner, &mut counts)?;
-        let key = take(txn, owner, algorithm, &mut counts);
-        set_counts(txn, owner, counts);
+        let live = Live::of(txn, owner);
+        let is_long = dropped >= MAX_ONE_TIME_KEYS as usize;
+        let key = if is_long && doubtful(txn, owner, live, &counts).next().is_some() {
+            // It has no other key to give, and a later command uses up the doubtful ones.
+            fallback_key(txn, owner, live, &algorithm)
+        } else {
+            dropped += drop_doubtful(txn, owner, live, &mut counts)?;
+            let key = take(txn, owner, live, algorithm, &mut counts);
+            set_counts(txn, owner, counts);
+            key
+        };
         claimed.extend(key.map(|key| (device, key)));
     }
     Ok(claimed)
@@ -155,12 +190,14 @@ fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey
 
 /// Uses up the keys whose claims may have been lost with history. Workers show counts from before a
 /// loss as zero, so this comes before any other change of them, and writes them even if that undoes it.
-fn drop_doubtful(txn: &mut Txn, (user, device): Owner, counts: &mut KeyCounts) -> Result<()> {
-    let mut doubtful = Vec::new();
-    for (algorithm, _) in counts.one_time.iter().filter(|(_, left)| **left > 0) {
-        let stored = ONE_TIME_KEYS.scan(txn, (user, device, algorithm)).map(|row| row.key);
-        doubtful.extend(stored.take_while(|key| txn.may_have_lost_after(key.3)));
-    }
+/// Returns how many there were.
+fn drop_doubtful(
+    txn: &mut Txn,
+    (user, device): Owner,
+    live: Live,
+    counts: &mut KeyCounts,
+) -> Result<usize> {
+    let doubtful = Vec::from_iter(doubtful(txn, (user, device), live, counts));
     let unused = counts.unused_fallback.len();
     counts.unused_fallback.retain(|algorithm| {
         let stored = FALLBACK_KEYS.stamped(txn, (user, device, algorithm));
@@ -171,20 +208,21 @@ fn drop_doubtful(txn: &mut Txn, (user, device): Owner, counts: &mut KeyCounts) -
         doubtful.iter().for_each(|key| use_up(txn, key, counts));
         set_counts(txn, (user, device), counts.clone());
     }
-    Ok(())
+    Ok(doubtful.len())
 }
 
 fn take(
     txn: &mut Txn,
-    (user, device): Owner,
+    owner: Owner,
+    live: Live,
     algorithm: String,
     counts: &mut KeyCounts,
 ) -> Option<PreKey> {
     if counts.one_time.get(&algorithm).is_none_or(|left| *left == 0) {
         counts.unused_fallback.retain(|unused| *unused != algorithm);
-        return FALLBACK_KEYS.get(txn, (user, device, &algorithm));
+        return fallback_key(txn, owner, live, &algorithm);
     }
-    let oldest = ONE_TIME_KEYS.scan(txn, (user, device, &algorithm)).next();
+    let oldest = unclaimed(txn, owner, live, &algorithm).next();
     let oldest = oldest.expect("the count is that of the stored keys");
     use_up(txn, &oldest.key, counts);
     Some(PreKey { algorithm, name: oldest.key.4, key: oldest.value })

@@ -4,7 +4,14 @@
 //! so that code which confuses the two fails. A query as of an earlier position runs on the
 //! newest rows, as it does on a replica that is ahead of its reader.
 
-use std::{collections::HashMap, sync::Arc, time::Instant};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
 
 use bytes::Bytes;
 use halyard_model::{
@@ -20,7 +27,7 @@ use crate::{
     ledger::{COMMITS, Entry, Head, JOBS, Sealed, Summary, Target},
     memo::Memo,
     migration::{PARTITION_ITSELF, raise_format},
-    rows::{Applied, Overlay, Stamped, Written, decode, encode, owner_of},
+    rows::{Applied, Overlay, Scan, Stamped, Written, decode, encode, owner_of},
     staging,
     txn::{Draft, Pace, Verdict},
     view::Translations,
@@ -84,9 +91,19 @@ impl MemoryPartition {
 
     /// As a request that saw the log at `position`.
     pub fn write_as_of<C: Command>(&mut self, position: u64, command: C) -> Result<C::Reply> {
+        self.write_after_loss(Position(0), Position(position), command)
+    }
+
+    /// The same, where the log has recorded at `loss` that history may be lost.
+    pub fn write_after_loss<C: Command>(
+        &mut self,
+        loss: Position,
+        position: Position,
+        command: C,
+    ) -> Result<C::Reply> {
         let decide: Decide<C> = self.builder.handler(C::NAME);
         let mut log = halyard_model::Frontier::new(halyard_model::Epoch(1), Default::default());
-        log.position = Position(position);
+        (log.position, log.whole_since) = (position, loss);
         let (stamp, log) = (halyard_protocol::Stamp::of_request(&log), Arc::new(log));
         let stamping = || Some(crate::Stamping::new(stamp, log.clone(), Arc::default()));
         self.transact(command.owner(), |txn| {
@@ -163,6 +180,26 @@ impl MemoryPartition {
             (self.builder.handler::<Answer<Q>>(Q::NAME), self.view_at(self.position()));
         answer(&view, query).expect("the query is answered");
         view.bytes_read.get()
+    }
+
+    /// How many stored rows the scans of `query` come across.
+    pub fn rows_read<Q: Query>(&self, query: Q) -> usize {
+        struct Counting(Overlay, AtomicUsize);
+        impl Applied for Counting {
+            fn get(&self, key: &[u8]) -> Option<Stamped> {
+                Applied::get(&self.0, key)
+            }
+
+            fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
+                let count = |_: &_| _ = self.1.fetch_add(1, Relaxed);
+                Box::new(Applied::range(&self.0, start, end).inspect(count))
+            }
+        }
+        let counting = Arc::new(Counting(self.applied.clone(), AtomicUsize::new(0)));
+        let rows = Rows::new(counting.clone(), Overlay::new(), self.head.commit);
+        let view = View { rows, ..self.view_at(self.position()) };
+        self.builder.handler::<Answer<Q>>(Q::NAME)(&view, query).expect("the query is answered");
+        counting.1.load(Relaxed)
     }
 
     pub fn view_at(&self, position: Position) -> View {

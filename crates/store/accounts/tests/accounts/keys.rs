@@ -1,4 +1,4 @@
-use halyard_accounts::AnnounceKeys;
+use halyard_accounts::{AnnounceKeys, DeleteDiscardedKeys};
 use halyard_model::{Json, KeyCounts, Result};
 use halyard_protocol::accounts::*;
 use serde_json::{Value, json};
@@ -126,4 +126,132 @@ fn each_change_of_keys_is_announced_once_in_an_unbroken_stream() {
         stream.collect::<Vec<_>>(),
         [json!([1, [i32::MAX], false]), json!([2, [1, i32::MAX], true])]
     );
+}
+
+/// Runs the jobs to their ends. Returns the most rows that one commit wrote.
+fn delete_discarded(store: &mut MemoryPartition) -> usize {
+    let mut most = 0;
+    for mut next in store.jobs::<DeleteDiscardedKeys>().into_iter().map(Some) {
+        while let Some(page) = next.take() {
+            most = most.max(store.cost_of(|store| next = store.write(page).unwrap()).rows);
+        }
+    }
+    most
+}
+
+/// Its keys are claimed, unclaimed and replaced, and it has fallback keys of many algorithms.
+fn phone_with_keys(count: usize) -> MemoryPartition {
+    let mut store = with_devices(&["PHONE"]);
+    store.finalize();
+    store.write(upload(Some(&identity("old")))).unwrap();
+    for algorithm in (0..count / 50).map(|number| format!("a{number}")) {
+        let key = PreKey { algorithm: algorithm.clone(), name: "gone".into(), key: Json::of("k") };
+        store.write(UploadKeys { fallback: vec![key], ..upload(None) }).unwrap();
+        let algorithms = [("PHONE".into(), algorithm)].into();
+        store.write(ClaimKeys { user: ann(), algorithms }).unwrap();
+    }
+    for key in ["first", "second"] {
+        let one_time = vec![PreKey { key: Json::of(key), ..pre_keys(&["a"]).remove(0) }];
+        store.write(UploadKeys { one_time, ..upload(None) }).unwrap();
+        claim(&mut store).unwrap();
+    }
+    let names = Vec::from_iter((0..count).map(|number| format!("gone{number}")));
+    add(&mut store, &Vec::from_iter(names.iter().map(String::as_str)), &["gone"]).unwrap();
+    store
+}
+
+#[test]
+fn no_end_of_a_device_writes_more_for_more_keys_and_all_are_deleted_later() {
+    let endings: [fn(&mut MemoryPartition) -> Result<()>; 4] = [
+        |store| store.write(DeleteDevices { user: ann(), checked: None, devices: Devices::All }),
+        |store| {
+            let devices = Devices::These(vec!["PHONE".into()]);
+            store.write(DeleteDevices { user: ann(), checked: None, devices })
+        },
+        |store| store.write(DeactivateAsOperator { user: ann(), erases: false }),
+        |store| store.write(upload(Some(&identity("new")))).map(drop),
+    ];
+    for end in endings {
+        let [few, many] = [1000, 3000].map(|count| {
+            let mut store = phone_with_keys(count);
+            let rows = store.cost_of(|store| end(store).unwrap()).rows;
+            assert_eq!(claim(&mut store), None);
+            assert!(store.contains("gone"));
+            assert!(delete_discarded(&mut store) < 600);
+            assert!(!store.contains("gone"));
+            rows
+        });
+        assert_eq!(few, many);
+    }
+}
+
+#[test]
+fn keys_that_await_their_deletion_do_not_touch_a_later_device_of_the_same_id() {
+    for (logs_out, is_deleted_first) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let mut store = phone_with_keys(1000);
+        if logs_out {
+            store
+                .write(DeleteDevices { user: ann(), checked: None, devices: Devices::All })
+                .unwrap();
+            log_in(&mut store, "PHONE");
+        }
+        let one_time = pre_keys(&["a", "gone7", "new"]);
+        let counts = store.write(UploadKeys { one_time, ..upload(Some(&identity("new"))) });
+        assert_eq!(counts.unwrap().one_time[OLM], 3);
+        if is_deleted_first {
+            delete_discarded(&mut store);
+        }
+        let claimed = [(); 4].map(|()| claim(&mut store).unwrap_or_default());
+        assert_eq!(claimed, ["a", "gone7", "new", ""]);
+        let one_time = vec![PreKey { key: Json::of("first"), ..pre_keys(&["a"]).remove(0) }];
+        store.write(UploadKeys { one_time, ..upload(None) }).unwrap();
+        delete_discarded(&mut store);
+        assert_eq!(add(&mut store, &["new"], &[]).unwrap().one_time[OLM], 1);
+        assert_eq!(claim(&mut store).as_deref(), Some("a"));
+    }
+}
+
+#[test]
+fn keys_that_are_discarded_during_a_deletion_are_deleted_too() {
+    let mut store = phone_with_keys(1000);
+    let one_time = pre_keys(&["between"]);
+    store.write(UploadKeys { one_time, ..upload(Some(&identity("new"))) }).unwrap();
+    let mut next = store.write(store.jobs::<DeleteDiscardedKeys>().remove(0)).unwrap();
+    store.write(upload(Some(&identity("newer")))).unwrap();
+    while let Some(page) = next {
+        next = store.write(page).unwrap();
+    }
+    assert!(!store.contains("between") && !store.contains("gone"));
+}
+
+#[test]
+fn after_a_loss_one_claim_uses_up_a_bounded_number_of_keys_and_gives_none_of_them() {
+    let devices = ["A", "B", "C"];
+    let mut store = with_devices(&devices);
+    for (device, count) in devices.into_iter().zip([10_000, 1000, 1000]) {
+        let names = Vec::from_iter((0..count).map(|number| number.to_string()));
+        let one_time = pre_keys(&Vec::from_iter(names.iter().map(String::as_str)));
+        let (device, fallback) = (device.into(), pre_keys(&["fallback"]));
+        store.write(UploadKeys { device, one_time, fallback, ..upload(None) }).unwrap();
+    }
+    log_in(&mut store, "LATER");
+    let (loss, algorithms) = (store.position(), devices.map(|it| (it.into(), OLM.into())).into());
+    let command = ClaimKeys { user: ann(), algorithms };
+    for left in [[0, 1000, 1000], [0; 3]] {
+        let claimed = store.write_after_loss(loss, store.position(), command.clone()).unwrap();
+        assert!(claimed.iter().map(|(_, key)| &key.name).eq(["fallback"; 3]));
+        let devices = load_at(&store, store.position()).devices.into_iter().take(3);
+        assert!(devices.map(|it| it.key_counts.value.one_time[OLM]).eq(left));
+    }
+}
+
+/// A known issue. This fails once it is fixed.
+#[test]
+fn until_the_finalize_a_logout_deletes_all_its_keys_in_one_commit() {
+    let mut store = with_devices(&["PHONE"]);
+    let names = Vec::from_iter((0..1000).map(|number| number.to_string()));
+    add(&mut store, &Vec::from_iter(names.iter().map(String::as_str)), &[]).unwrap();
+    let command = DeleteDevices { user: ann(), checked: None, devices: Devices::All };
+    assert!(store.cost_of(|store| store.write(command).unwrap()).rows > 2000);
 }

@@ -170,3 +170,11 @@ fn a_stored_number_that_no_client_can_parse_is_migrated_to_null() {
         assert!(store.read(query).unwrap().iter().map(|it| it.event.as_str()).eq(["[null]"; 400]));
     }
 }
+
+#[test]
+fn acknowledging_a_long_inbox_at_once_is_a_small_commit() {
+    let mut store = with_devices(&["PHONE"]);
+    (1..=1000).for_each(|number| send(&mut store, Some("PHONE"), number));
+    assert!(store.cost_of(|store| acknowledge(store, "PHONE", 999)).rows < 10);
+    assert_eq!(inbox(&store, "PHONE"), [(1000, 1000)]);
+}

@@ -45,7 +45,7 @@ impl TableNo {
             | HasStandings | ThreadReplies | StickyEvents | ThreadMarks | AlertExceptions |
             NewestAlerts | Floors | UntalliedAlerts | HiddenAlerts | AlertWithdrawals | Holes |
             ParentBounds | LateNews | RekeyedByUser | RekeyedByCommit | ErasedUsers | ServersAtErasures |
-            Revisions | ProfileFields |
+            Revisions | ProfileFields | DiscardedKeys | ReceiptThreads | ReceiptThreadCounts |
             Annotations | OpenRooms | Alerts | AmendedAlerts | AlertLabels | RepliesRead |
             RoomWatches | OpenPreviews | RoomHeads | MovedOrderings | MovedMemberChanges |
             WaitingState | EventNumbers | StatePages | EventMarks | StateSlots | Transactions |

@@ -80,7 +80,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             OutgoingQueue, OutgoingCursors, OutgoingScanned, MissedPayloads, KeyDocuments,
             PolicyEdition, PolicyCopies, SpooledItems, Spools, SpoolLoads, SpoolTotals, SpoolTurns,
             SpareRegistries, PushKeySigns, PassedHoles, LateNews, JoinLeases, Rekeyed, SignedUsers,
-            Revisions, ProfileFields,
+            Revisions, ProfileFields, DiscardedKeys, ReceiptThreads, ReceiptThreadCounts,
             DeliveryOrder, CommitTimes, Test1, Test2, Test3, Test4, Test5, Test6, Test7, Test8,
         ]),
         #[cfg(next_release)]
