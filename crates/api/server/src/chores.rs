@@ -175,6 +175,10 @@ impl Connection {
         unshared_bytes: impl FnOnce() -> usize,
         closes: bool,
     ) -> io::Result<bool> {
+        // What was answered in the connection's row has not named its user.
+        budget::answer_for(
+            budget::principal().unwrap_or_else(|| budget::Principal::named(self.peer.0)),
+        );
         tokio::select! {
             biased;
             sent = self.socket.write_all(pieces.iter().copied()) => sent?,

@@ -1,34 +1,100 @@
-//! Bounds the memory that slow readers hold, all together.
+//! Bounds the memory that slow readers hold, all together, and shares it out among them.
 
-use std::{io, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use tokio::sync::Semaphore;
+use halyard_budget::Principal;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 /// A response that is taken within this time counts for nothing, so slow readers cannot keep
 /// others out.
 const GRACE: Duration = Duration::from_secs(5);
 
 pub struct SlowReaders {
-    most_bytes: u32,
-    bytes: Semaphore,
+    most_bytes: usize,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    bytes: usize,
+    readers: HashMap<Principal, Responses>,
+    serial: u64,
+}
+
+#[derive(Default)]
+struct Responses {
+    bytes: usize,
+    /// Each one's bytes, oldest first. It is cut off when its sender is dropped.
+    each: BTreeMap<u64, (usize, oneshot::Sender<()>)>,
+}
+
+impl Held {
+    /// Whoever holds the most loses their newest response, which may be this one, until the rest fit.
+    fn add(
+        &mut self,
+        reader: Principal,
+        bytes: usize,
+        most: usize,
+    ) -> (u64, oneshot::Receiver<()>) {
+        let ((sender, cut), own) = (oneshot::channel(), self.readers.entry(reader).or_default());
+        self.serial += 1;
+        own.each.insert(self.serial, (bytes, sender));
+        own.bytes += bytes;
+        self.bytes += bytes;
+        while self.bytes > most
+            && let Some((greedy, all)) =
+                self.readers.iter().max_by_key(|(it, all)| (all.bytes, **it == reader))
+            && let Some(newest) = all.each.keys().next_back()
+        {
+            self.remove(*greedy, *newest);
+        }
+        (self.serial, cut)
+    }
+
+    fn remove(&mut self, reader: Principal, serial: u64) {
+        let Some(own) = self.readers.get_mut(&reader) else { return };
+        let bytes = own.each.remove(&serial).map_or(0, |(bytes, _)| bytes);
+        own.bytes -= bytes;
+        self.bytes -= bytes;
+        if own.each.is_empty() {
+            self.readers.remove(&reader);
+        }
+    }
+}
+
+struct Holding<'a>(&'a Mutex<Held>, Principal, u64);
+
+impl Drop for Holding<'_> {
+    fn drop(&mut self) {
+        self.0.lock().remove(self.1, self.2);
+    }
 }
 
 impl SlowReaders {
     pub fn new(most_bytes: u32) -> Self {
-        Self { most_bytes, bytes: Semaphore::new(most_bytes as usize) }
+        Self { most_bytes: most_bytes as usize, held: Mutex::default() }
     }
 
     /// Runs beside the sending of a response, and ends only if there is no room to wait for its
     /// reader. One response always fits. It stops counting as an answer that is being built.
     pub async fn overflow(&self, bytes: impl FnOnce() -> usize) -> io::Error {
         tokio::time::sleep(GRACE).await;
-        let Ok(_held) = self.bytes.try_acquire_many(bytes().min(self.most_bytes as usize) as u32)
-        else {
-            return io::Error::other("too many clients are slow to read");
-        };
+        let reader = halyard_budget::principal().unwrap_or_else(|| Principal::named("anyone"));
+        let bytes = bytes().min(self.most_bytes);
         halyard_budget::release();
-        std::future::pending().await
+        if bytes == 0 {
+            return std::future::pending().await;
+        }
+        let (serial, cut) = self.held.lock().add(reader, bytes, self.most_bytes);
+        let _holding = Holding(&self.held, reader, serial);
+        _ = cut.await;
+        io::Error::other("too many clients are slow to read")
     }
 }
 
@@ -42,6 +108,33 @@ mod tests {
     use tokio::time::timeout;
 
     use super::*;
+
+    async fn response(readers: &SlowReaders, user: &str, bytes: usize) -> io::Error {
+        let sending = async {
+            halyard_budget::answer_for(Principal::named(user));
+            readers.overflow(|| bytes).await
+        };
+        halyard_budget::Resources::default().on_a_tab(sending).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn whoever_holds_the_most_gives_way_with_their_newest_response() {
+        let readers = SlowReaders::new(100);
+        let mut eves = [(); 10].map(|()| Box::pin(response(&readers, "eve", 10)));
+        for eves in &mut eves {
+            assert!(timeout(2 * GRACE, eves).await.is_err());
+        }
+        let mut anns = Box::pin(response(&readers, "ann", 15));
+        assert!(timeout(2 * GRACE, &mut anns).await.is_err());
+        for (place, eves) in eves.iter_mut().enumerate() {
+            assert_eq!(timeout(GRACE, eves).await.is_ok(), place >= 8);
+        }
+        assert!(timeout(2 * GRACE, response(&readers, "eve", 10)).await.is_ok());
+        assert!(timeout(2 * GRACE, &mut anns).await.is_err());
+        drop((eves, anns));
+        let held = readers.held.lock();
+        assert_eq!((held.bytes, held.readers.len()), (0, 0));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_unshared_bytes_beyond_the_limit_cost_a_reader_its_connection() {
