@@ -84,12 +84,29 @@ pub fn get(
 ) -> Option<(CommitNo, Json)> {
     let room = room_key(room);
     let (commit, revision) = DATA_REVISIONS.stamped(rows, (user, room, kind))?;
-    Some((commit, content_of(rows, user, room, kind, revision)))
+    Some((commit, content_of(rows, user, room, kind, revision)?))
 }
 
-fn content_of(rows: &Rows, user: &UserId, room: &str, kind: &str, revision: u64) -> Json {
-    let content = DATA_CONTENTS.get(rows, (user, room, kind, revision % REVISIONS_KEPT));
-    content.expect("each revision that is kept has its content")
+/// `None` only for a reader who is behind the piece's deletion, or so far behind that the query fails.
+fn content_of(rows: &Rows, user: &UserId, room: &str, kind: &str, revision: u64) -> Option<Json> {
+    let content = DATA_CONTENTS.stamped(rows, (user, room, kind, revision % REVISIONS_KEPT))?;
+    Some(rows.within_horizon(content)?.1)
+}
+
+fn put_content(
+    txn: &mut Txn,
+    user: &UserId,
+    room: &str,
+    kind: &str,
+    revision: u64,
+    content: &Json,
+) {
+    let slot = |revision: u64| (user, room, kind, revision % REVISIONS_KEPT);
+    // The slot holds the oldest revision, which a reader needs until it has seen the next one.
+    let is_needed = revision >= REVISIONS_KEPT
+        && DATA_CONTENTS.stamp(txn, slot(revision + 1)).is_some_and(|it| txn.may_be_unseen(it));
+    let table = if is_needed { DATA_CONTENTS } else { DATA_CONTENTS.without_undo() };
+    table.put(txn, slot(revision), content);
 }
 
 pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
@@ -97,7 +114,8 @@ pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     check_size("A type", &data.kind, MAX_KIND_BYTES)?;
     let (room, kind) = (room_key(&data.room), &data.kind);
     let last = DATA_REVISIONS.stamped(txn, (user, room, kind));
-    let held = last.map(|(written, last)| (written, content_of(txn, user, room, kind, last)));
+    let held =
+        last.and_then(|(written, last)| Some((written, content_of(txn, user, room, kind, last)?)));
     let are_rules = data.room.is_none() && kind == PUSH_RULES;
     if held.as_ref().is_some_and(|(_, content)| *content == data.content) {
         if are_rules {
@@ -114,7 +132,7 @@ pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     }
     let revision = last.map_or(0, |(_, last)| last + 1);
     DATA_REVISIONS.put(txn, (user, room, kind), revision);
-    DATA_CONTENTS.put(txn, (user, room, kind, revision % REVISIONS_KEPT), &data.content);
+    put_content(txn, user, room, kind, revision, &data.content);
     DATA_BY_COMMIT.put(txn, (user, THIS_COMMIT, room, kind), &());
     txn.publish_account(user, AccountChange::Data(data));
     Ok(())
@@ -155,7 +173,8 @@ pub fn keep_only(
 fn delete(txn: &mut Txn, user: &UserId, written: CommitNo, room: &str, kind: &str) {
     DATA_BY_COMMIT.delete(txn, (user, written, room, kind));
     DATA_REVISIONS.delete(txn, (user, room, kind));
-    (0..REVISIONS_KEPT).for_each(|slot| DATA_CONTENTS.delete(txn, (user, room, kind, slot)));
+    let contents = DATA_CONTENTS.without_undo();
+    (0..REVISIONS_KEPT).for_each(|slot| contents.delete(txn, (user, room, kind, slot)));
 }
 
 /// Rounded up, so that a small piece, such as a read marker, changes without changing the total.
@@ -188,14 +207,25 @@ pub fn count_all(rows: &Rows, user: &UserId) -> u64 {
 /// The index is scanned past the horizon, because a later write moves a piece's entry there.
 fn read_changes(view: &View, query: ReadAccountData) -> Result<Vec<At<AccountData>>> {
     let (user, after) = (&query.user, view.commit_at(query.after));
-    let index = DATA_BY_COMMIT.range(view, (user, after.next())..=(user, THIS_COMMIT));
-    let index = index.filter(|row| query.room.as_ref().is_none_or(|room| *room == row.key.2));
-    let changes = index.filter_map(|row| {
-        let (_, _, room, kind) = row.key;
-        let room = room.try_into().ok();
-        let (commit, content) = get(view, user, &room, &kind).filter(|(at, _)| *at > after)?;
-        view.at((commit, AccountData { room, kind, content }))
-    });
+    let index: Vec<_> = match &query.room {
+        // A sync asks this of each new room, so it must not look at the other rooms' data.
+        Some(room) => {
+            let pieces = DATA_REVISIONS.scan(view, (user, room.as_str()));
+            let mut pieces = Vec::from_iter(pieces.map(|row| (row.commit, row.key.1, row.key.2)));
+            pieces.sort_unstable();
+            pieces
+        }
+        None => {
+            let pieces = DATA_BY_COMMIT.range(view, (user, after.next())..=(user, THIS_COMMIT));
+            pieces.map(|row| (row.key.1, row.key.2, row.key.3)).collect()
+        }
+    };
+    let changes =
+        index.into_iter().take_while(|_| view.has_time()).filter_map(|(_, room, kind)| {
+            let room = room.try_into().ok();
+            let (commit, content) = get(view, user, &room, &kind).filter(|(at, _)| *at > after)?;
+            view.at((commit, AccountData { room, kind, content }))
+        });
     Ok(changes.collect())
 }
 

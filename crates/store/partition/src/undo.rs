@@ -58,6 +58,11 @@ pub(crate) fn founding_row() -> Change {
 }
 
 impl Rows {
+    /// Whether a reader who is behind `commit` may yet come, and is owed the rows as they were.
+    pub fn may_be_unseen(&self, commit: CommitNo) -> bool {
+        commit > settled(self)
+    }
+
     /// Whether undoable tables are read as they were before `commit`.
     pub fn takes_back(&self, commit: CommitNo) -> bool {
         commit > self.upto() && commit > settled_for_reader(self)

@@ -70,3 +70,38 @@ fn an_account_holds_no_more_data_than_a_sync_can_carry() {
     set(1, &Json::empty_object()).unwrap();
     set(stored, &filler).unwrap();
 }
+
+#[test]
+fn a_piece_and_the_keys_are_read_as_they_were_however_many_writes_await_the_log() {
+    let mut store = with_devices(&["PHONE"]);
+    let positions = Vec::from_iter((0..40).map(|value| {
+        store.write(SetAccountData { user: ann(), data: data("m.direct", value) }).unwrap();
+        store.write(keys::upload(Some(&keys::identity(&value.to_string())))).unwrap();
+        store.position()
+    }));
+    for (value, position) in (0..).zip(positions) {
+        let query = GetAccountData { user: ann(), room: None, kind: "m.direct".into() };
+        assert_eq!(store.read_at(position, query), Ok(Some(Json::of(&value))));
+        let keys = store.read_at(position, ReadKeys { users: vec![ann()], with_names: false });
+        assert_eq!(keys.unwrap()[0].stream_id, value + 1);
+    }
+}
+
+#[test]
+fn a_rooms_data_is_read_without_a_look_at_any_other() {
+    let mut store = with_devices(&[]);
+    let of_room = |kind: &str| AccountData { kind: kind.into(), ..data("m.fully_read", 1) };
+    for kind in ["b", "a"] {
+        store.write(SetAccountData { user: ann(), data: of_room(kind) }).unwrap();
+    }
+    let query = ReadAccountData { user: ann(), after: Position(0), room: of_room("a").room };
+    let [few, many] = [0..10, 10..1000].map(|kinds| {
+        for kind in kinds {
+            store.write(SetAccountData { user: ann(), data: data(&kind.to_string(), 0) }).unwrap();
+        }
+        store.rows_read(query.clone())
+    });
+    assert!(many < 2 * few, "{few} and {many}");
+    let found = store.read(query).unwrap().into_iter().map(|it| it.value);
+    assert!(found.eq(["b", "a"].map(of_room)));
+}

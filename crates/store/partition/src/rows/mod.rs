@@ -175,6 +175,13 @@ impl Rows {
         !self.is_cut_short()
     }
 
+    /// Takes `bytes` that a query has read, and has dropped, off what counts against its allowance.
+    pub fn let_go(&self, bytes: usize) {
+        if !self.is_cut_short() {
+            self.bytes_read.update(|read| read.saturating_sub(bytes));
+        }
+    }
+
     pub fn is_cut_short(&self) -> bool {
         self.is_cut_short.get()
     }
@@ -192,7 +199,8 @@ impl Rows {
         self.pending.get(key).map_or_else(|| self.resolve(self.applied.get(key)?), surviving)
     }
 
-    fn within_horizon<V>(&self, (commit, value): (CommitNo, V)) -> Option<(CommitNo, V)> {
+    /// Fails the query if the value is from after its horizon.
+    pub fn within_horizon<V>(&self, (commit, value): (CommitNo, V)) -> Option<(CommitNo, V)> {
         if commit > self.upto {
             self.overtaken.set(true);
             return None;
