@@ -7,8 +7,10 @@
 //! A room may have any number of keys. So the answer is worked out from the few that bear on it,
 //! and the others are [read in pages](ReadStatePage) too.
 
-use halyard_model::{CommitNo, Era, Frontier, Json, Position, StateKey};
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
+use halyard_model::{
+    CommitNo, Era, Event, Frontier, Json, MEMBER, MOST_PREVIEW_BYTES, Position, StateKey, Unsigned,
+};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -78,6 +80,31 @@ pub struct Placeholder {
     pub url: Option<bool>,
     #[serde(rename = "m.relates_to", skip_serializing_if = "Option::is_none")]
     pub relation: Option<Value>,
+    /// What a sliding list asks of a create event.
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    pub room_type: Option<String>,
+}
+
+/// A shorter content is about as small as its placeholder.
+pub const SHORTEST_DEFERRED: usize = 256;
+
+/// For a state event that is only passed on, and that a store has not wholly deferred. One that is no member's is
+/// passed on stripped.
+pub fn shrink(event: &mut Event, room: &RoomId, tag: u64) {
+    if event.kind == MEMBER {
+        // No placeholder can stand for it, and it has an event of its own.
+        event.unsigned.redacted_because.take_if(|it| it.as_str().len() > MOST_PREVIEW_BYTES);
+        return;
+    }
+    event.unsigned = Unsigned::default();
+    let text = event.content.as_str();
+    if text.len() >= SHORTEST_DEFERRED && !text.starts_with(&Placeholder::opening(tag)) {
+        let room_type = event.content.get("type").text().map(String::from);
+        let room_type = room_type.filter(|it| it.len() < SHORTEST_DEFERRED);
+        let (room, of) = (room.to_owned(), Content::Own(event.id.clone()));
+        event.content =
+            Json::of(&Placeholder { tag, room, of, url: None, relation: None, room_type });
+    }
 }
 
 impl Placeholder {

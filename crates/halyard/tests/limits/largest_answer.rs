@@ -174,3 +174,53 @@ async fn members_at_a_token_from_before_a_restart_come_in_pages() -> Result<()> 
     assert_eq!(count(&members["chunk"], MEMBER)?, GUESTS + 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_sync_has_every_invite_and_ban_however_long_their_contents_are() -> Result<()> {
+    const ROOMS: usize = 20;
+    let (server, _remotes) = serve_under(&SMALLER).await?;
+    let (ann, eve) =
+        (server.homeserver.register("ann").await?, server.homeserver.register("eve").await?);
+    let before = ann.get("/sync").await?;
+    let (long, mut rooms) = ("x".repeat(60_000), Vec::new());
+    for nth in 0..2 * ROOMS {
+        let name = json!({"type": "m.room.name", "content": {"name": "A name", "a": long}});
+        let settings =
+            json!({"creation_content": {"type": "a", "a": long}, "initial_state": [name]});
+        let room = eve.create_room(settings).await?;
+        let path = format!("/rooms/{}/{}", escape(&room), ["invite", "ban"][nth % 2]);
+        eve.post(&path, json!({"user_id": ann.user_id, "reason": long})).await?;
+        rooms.push(room);
+    }
+    let since = before["next_batch"].as_str().context("no token")?;
+    let synced = ann.get(&format!("/sync?use_state_after=true&since={since}")).await?;
+    let filters = json!({"room_types": ["a"]});
+    let list = json!({"ranges": [[0, 99]], "filters": filters, "timeline_limit": 1});
+    let slid = ann.post(halyard_sim::sliding::PATH, json!({"lists": {"l": list}})).await?;
+    let long_ones = |events: &Value| {
+        let contents = events.as_array().into_iter().flatten().map(|it| &it["content"]);
+        contents.filter(|it| it["a"] == long || it["reason"] == long).count()
+    };
+    for [invited, banned] in rooms.as_chunks().0 {
+        assert_eq!(long_ones(&synced["rooms"]["invite"][invited]["invite_state"]["events"]), 3);
+        assert_eq!(long_ones(&slid["rooms"][invited]["invite_state"]), 3);
+        assert_eq!(long_ones(&synced["rooms"]["leave"][banned]["state_after"]["events"]), 1);
+    }
+    Ok(())
+}
+
+/// A known issue. This fails once it is fixed.
+#[tokio::test]
+async fn invites_from_another_server_can_be_too_many_for_a_sync() -> Result<()> {
+    const EVE: &str = "@eve:far.test";
+    let (server, remotes) = serve_under(&SMALLER).await?;
+    let (ann, far) = (server.homeserver.register("ann").await?, remotes.get("far.test")?);
+    for _ in 0..160 {
+        let room = far.create_room(EVE, "11", "invite")?;
+        let topic = json!({"topic": "x".repeat(7000)});
+        far.build(&room, Draft::state(EVE, "m.room.topic", "", topic)).await?;
+        far.invite(&room, EVE, &ann.user_id).await?;
+    }
+    assert_eq!(ann.request(Method::GET, "/sync", None).await?.status, 413);
+    Ok(())
+}

@@ -210,7 +210,7 @@ impl Graph<'_> {
             let node = self.place(Node { verdict, ..Self::unstored(Arc::new(pdu), &[]) }, None);
             self.head.published =
                 self.forest.with(self.head.published, node.slot.map(|slot| (slot, node.no)));
-            self.stripped_state = stripped;
+            self.stripped_state = stripped.map(halyard_model::cut_preview);
         }
         Ok(())
     }

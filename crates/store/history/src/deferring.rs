@@ -5,7 +5,7 @@ use std::sync::Arc;
 use halyard_model::{Event, HISTORY_VISIBILITY, Json, Result};
 use halyard_partition::{Builder, View};
 use halyard_protocol::{
-    deferred::{Content, Deferring, Placeholder, ReadContents, page_of},
+    deferred::{Content, Deferring, Placeholder, ReadContents, SHORTEST_DEFERRED, page_of},
     erased_users::erased_copy,
     history::{ReadChanges, ReadState, ReadSticky, ReadTimeline},
 };
@@ -15,8 +15,6 @@ use serde_json::json;
 
 use crate::{erased_users, events, state, sticky, timeline};
 
-/// A shorter one is about as small as its placeholder.
-const SHORTEST_DEFERRED: usize = 256;
 /// The state that a worker looks into. It asks for anything else of that kind by its key.
 const INTERPRETED: [&str; 5] =
     ["m.room.create", "m.room.name", "m.room.avatar", "m.room.canonical_alias", HISTORY_VISIBILITY];
@@ -56,7 +54,14 @@ pub fn defer(view: &View, room: &RoomId, mut event: Arc<Event>, tag: Option<u64>
             let relation = timeline::relation_in(content)
                 .map(|it| json!({"rel_type": it.rel_type, "event_id": it.event_id}));
             let url = has_url(content).then_some(true);
-            *content = Json::of(&Placeholder { tag, room: room.into(), of, url, relation });
+            *content = Json::of(&Placeholder {
+                tag,
+                room: room.into(),
+                of,
+                url,
+                relation,
+                room_type: None,
+            });
         }
     }
     event

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Audience, CommitNo, Event, Json, Membership, Tally, TimelineEvent, Unsigned, Visibility,
+    Audience, CommitNo, Event, Extra, Json, Membership, Tally, TimelineEvent, Unsigned, Visibility,
+    cut_preview,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
@@ -101,7 +102,13 @@ impl Value {
 }
 
 pub fn find(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Stored> {
-    let (written, value) = EVENTS.stamped(rows, (room, id))?;
+    let (written, mut value) = EVENTS.stamped(rows, (room, id))?;
+    // Releases up to 0.6.0 stored previews of over 1 MiB.
+    if let Extra::StrippedState(preview) = &mut value.unsigned.extra {
+        let stored_bytes = preview.as_str().len();
+        *preview = cut_preview(preview.clone());
+        rows.let_go(stored_bytes - preview.as_str().len());
+    }
     Some(value.into_stored(id.to_owned(), written))
 }
 
@@ -222,4 +229,34 @@ pub fn rewrite(
     edit(Arc::make_mut(&mut stored.shown.event));
     put(txn, room, &stored);
     stored.shown.event
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_partition::testing::MemoryPartition;
+    use ruma::{event_id, owned_user_id, room_id};
+
+    use super::*;
+
+    #[test]
+    fn a_long_preview_that_an_earlier_release_stored_is_read_short() {
+        let (room, id, long) = (room_id!("!room:far"), event_id!("$invite"), "x".repeat(64_000));
+        let extra = Extra::StrippedState(Json::of(&[&long, "short", &long]));
+        let invite = Arc::new(Event {
+            id: id.to_owned(),
+            sender: owned_user_id!("@eve:far"),
+            kind: halyard_model::MEMBER.into(),
+            state_key: Some("@ann:here".into()),
+            origin_server_ts: 1,
+            content: Json::empty_object(),
+            membership: Some(Membership::Invite),
+            redacts: None,
+            unsigned: Unsigned { extra, ..Unsigned::default() },
+        });
+        let mut store = MemoryPartition::new(|_| {});
+        store.transact(room.as_str(), |txn| Ok(keep_for_state(txn, room, invite.clone()))).unwrap();
+        assert!(store.contains(&long));
+        let read = stored_event(&store.newest_rows(), room, id);
+        assert_eq!(read.unsigned.stripped_state(), Some(&Json::of(&["short"])));
+    }
 }

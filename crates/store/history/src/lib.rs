@@ -81,7 +81,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let rosters = roster::Rosters::default();
     let sources = builder.roster_sources.clone();
     let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
-    let catching_up = ours.clone();
+    let (catching_up, reading) = (ours.clone(), ours.clone());
     migrations::register(builder);
     absences::register(builder);
     amending::register(builder);
@@ -136,7 +136,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(members::read_servers)
         .quick_query(pushing::read)
         .quick_query(pushing::read_surroundings)
-        .quick_query(receipts::read)
+        .quick_query(move |view, query| receipts::read(view, &reading, query))
         .quick_query(state::read_state)
         .quick_query(state::read_present)
         .quick_query(state::read_changes)

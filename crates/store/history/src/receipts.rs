@@ -1,6 +1,8 @@
 //! Read receipts. Each user has one for each kind and thread, and a newer one replaces it.
 
-use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
+use std::collections::HashMap;
+
+use halyard_model::{CommitNo, Error, Format, Json, Membership, Receipt, Result};
 use halyard_partition::{Recent, Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     At,
@@ -21,13 +23,31 @@ use crate::{
 
 /// The event and the time, by whether the receipt is private, and by thread.
 const RECEIPTS: Recent<(OwnedRoomId, OwnedUserId, bool, String), (OwnedEventId, u64)> =
-    Recent::new(TableNo::Receipts);
+    Recent::new(TableNo::Receipts).undoable();
 /// Each key's newest receipt, under the commit that wrote it.
 const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(TableNo::ReceiptsByCommit);
+/// For a user of another server, the last threads that got their first receipt, and whether that was private.
+const THREAD_RING: Table<(OwnedRoomId, OwnedUserId, u64), (bool, String)> =
+    Table::new(TableNo::ReceiptThreads);
+/// How many have entered that ring.
+const THREAD_COUNTS: Table<(OwnedRoomId, OwnedUserId), u64> =
+    Table::new(TableNo::ReceiptThreadCounts);
 
 const MAIN: &str = "main";
 /// The spec finds an event's thread in at most so many steps.
 const RELATIONS_FOLLOWED: usize = 3;
+/// Other servers' receipts may come before their events, so nothing shows that their threads are real.
+/// Each of their users has only the newest so many.
+const THREADS_OF_A_STRANGER: usize = 100;
+/// Of all those together, a reader gets the newest so many.
+const STRANGERS_THREADS_READ: usize = 2000;
+/// What a row takes besides its ids.
+const ROW_BYTES: usize = 32;
+
+fn is_of_a_strangers_thread(receipt: &Receipt, server_name: &ServerName) -> bool {
+    receipt.thread.as_ref().is_some_and(|it| it != MAIN)
+        && receipt.user.server_name() != server_name
+}
 
 fn key<'a>(room: &'a RoomId, receipt: &'a Receipt) -> (&'a RoomId, &'a UserId, bool, &'a str) {
     (room, &receipt.user, receipt.private, receipt.thread.as_deref().unwrap_or_default())
@@ -95,7 +115,7 @@ fn keep(
     if is_local && target.is_none() {
         return Err(Error::not_found("The room has no such event"));
     }
-    // Every member is sent each thread's receipt, so threads are not to be made up.
+    // Every member is sent each thread's receipt, so ours may not make threads up.
     let root = receipt.thread.as_deref().filter(|thread| *thread != MAIN);
     let is_known = |root: &str| {
         <&EventId>::try_from(root).is_ok_and(|id| {
@@ -120,6 +140,8 @@ fn keep(
             return Ok(());
         }
         BY_COMMIT.delete(txn, (&room, written));
+    } else if is_of_a_strangers_thread(&receipt, server_name) && txn.format() >= Format(8) {
+        make_room(txn, &room, &receipt);
     }
     RECEIPTS.put(txn, key, (receipt.event.clone(), receipt.ts));
     BY_COMMIT.put(txn, (&room, THIS_COMMIT), &receipt);
@@ -145,6 +167,20 @@ fn keep(
     body.receipts.push(receipt);
     commit::publish(txn, body.totals, body, Vec::new());
     Ok(())
+}
+
+/// Gives a new thread the place of its user's oldest. A scan would step over every one that was deleted.
+fn make_room(txn: &mut Txn, room: &RoomId, Receipt { user, private, thread, .. }: &Receipt) {
+    let count = THREAD_COUNTS.get(txn, (room, user)).unwrap_or(0);
+    let place = (room, user, count % THREADS_OF_A_STRANGER as u64);
+    if let Some((private, oldest)) = THREAD_RING.get(txn, place)
+        && let Some((written, _)) = RECEIPTS.stamped(txn, (room, user, private, &oldest))
+    {
+        RECEIPTS.delete(txn, (room, user, private, &oldest));
+        BY_COMMIT.delete(txn, (room, written));
+    }
+    THREAD_RING.put(txn, place, &(*private, thread.clone().unwrap_or_default()));
+    THREAD_COUNTS.put(txn, (room, user), &(count + 1));
 }
 
 /// Places cannot order two receipts if the room lacks the event of either.
@@ -177,16 +213,40 @@ fn tell_other_servers(
 }
 
 /// The index is scanned to its end, because a later receipt moves a key's entry there.
-pub fn read(view: &View, query: ReadReceipts) -> Result<Vec<At<Receipt>>> {
+pub fn read(
+    view: &View,
+    server_name: &ServerName,
+    query: ReadReceipts,
+) -> Result<Vec<At<Receipt>>> {
     let (room, after, upto) =
         (&query.room, view.commit_at(query.after), view.commit_at(query.upto));
     let index = BY_COMMIT.range(view, state::between(room, after, THIS_COMMIT));
-    let receipts = index.filter_map(|row| {
+    let receipts = index.rev().filter_map(|row| {
         if row.commit <= upto {
             return Some((row.commit, row.value));
         }
         let (commit, (event, ts)) = RECEIPTS.stamped_near(view, key(room, &row.value), upto)?;
         (commit > after).then_some((commit, Receipt { event, ts, ..row.value }))
     });
-    Ok(receipts.filter_map(|receipt| view.at(receipt)).collect())
+    let (mut threads, mut in_all) = (HashMap::<OwnedUserId, usize>::new(), 0);
+    let receipts = receipts.filter(|(_, receipt)| {
+        if !is_of_a_strangers_thread(receipt, server_name) {
+            return true;
+        }
+        let Receipt { user, thread, event, .. } = receipt;
+        // Releases up to 0.6.0 stored any number for one user.
+        let is_read = in_all < STRANGERS_THREADS_READ
+            && threads.get(user).is_none_or(|count| *count < THREADS_OF_A_STRANGER);
+        if is_read {
+            *threads.entry(user.clone()).or_default() += 1;
+            in_all += 1;
+        } else {
+            let ids = [user.as_str(), event.as_str(), thread.as_deref().unwrap_or_default()];
+            view.let_go(ROW_BYTES + ids.map(str::len).iter().sum::<usize>());
+        }
+        is_read
+    });
+    let mut receipts = Vec::from_iter(receipts.filter_map(|receipt| view.at(receipt)));
+    receipts.reverse();
+    Ok(receipts)
 }

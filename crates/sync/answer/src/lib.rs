@@ -18,6 +18,7 @@ mod json;
 mod list;
 mod merged;
 mod moved;
+mod outside;
 mod paged;
 mod room;
 mod settings;

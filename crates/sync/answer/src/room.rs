@@ -13,12 +13,13 @@ use halyard_protocol::At;
 use ruma::RoomId;
 
 use crate::{
-    Few, Filter, Joined, Merged, OUTLINE, Question, RoomSource, Selection, SettingsChange, Shown,
-    Since, Step, Summary, Timeline, UnreadState,
+    Few, Filter, Joined, Merged, OUTLINE, Question, RoomSource, SettingsChange, Shown, Since, Step,
+    Summary, Timeline, UnreadState,
     ahead::reading_ahead,
     bundles,
     list::Item,
     moved::state_after_move,
+    outside,
     paged::{owned, state_range},
     start::state_at_start,
     sticky,
@@ -133,7 +134,7 @@ async fn own_member(
     room: &impl RoomSource,
     at: Position,
 ) -> Result<Option<Arc<Shown>>> {
-    Ok(room.members(at, &[question.user.as_str()]).await?.pop())
+    outside::member(room, at, question.user.as_str()).await
 }
 
 async fn joined(
@@ -231,9 +232,9 @@ async fn preview(
 ) -> Result<Preview> {
     let mut state = Vec::new();
     if own_member.event.unsigned.stripped_state().is_none() {
-        state.extend_from_slice(room.state(moved_at, Selection::Outline).await?.items());
+        state.extend_from_slice(outside::outline(room, moved_at).await?.items());
         if own_member.event.sender != question.user {
-            state.extend(room.members(moved_at, &[own_member.event.sender.as_str()]).await?);
+            state.extend(outside::member(room, moved_at, own_member.event.sender.as_str()).await?);
         }
     }
     Ok(Preview { own_member, state })

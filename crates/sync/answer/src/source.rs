@@ -141,6 +141,14 @@ pub trait RoomSource: Sync {
         keys: Vec<StateKey>,
     ) -> impl Future<Output = Result<(Arc<StateList>, bool)>> + Send;
 
+    /// For an answer that is paged: the values of `keys`, with every long content deferred, and the
+    /// tombstones of members.
+    fn to_pass_on(
+        &self,
+        at: Position,
+        keys: Vec<StateKey>,
+    ) -> impl Future<Output = Result<Arc<StateList>>> + Send;
+
     /// All pages of [`ReadMoves`](halyard_protocol::deferred::ReadMoves).
     fn moves(
         &self,

@@ -125,7 +125,8 @@ impl Graph<'_> {
         let event = self.node(self.number(id).ok_or_else(|| absent(id))?);
         let entry = event.slot.map(|slot| (slot, event.no));
         self.head.published = self.forest.with(self.head.published, entry);
-        (self.stripped_state, self.is_moving) = (stripped_state, true);
+        (self.stripped_state, self.is_moving) =
+            (stripped_state.map(halyard_model::cut_preview), true);
         Ok(())
     }
 

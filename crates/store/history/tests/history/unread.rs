@@ -96,9 +96,9 @@ fn a_redaction_withdraws_an_unread_message_once() {
 }
 
 #[test]
-fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_all() {
+fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was() {
     let mut room = Room::with(&["ann", "bob"]);
-    let names = Vec::from_iter((0..10).map(|number| number.to_string()));
+    let names = Vec::from_iter((0..40).map(|number| number.to_string()));
     let before = room.send(names.iter().map(|name| message(name, "ann", json!({}))));
     let at = Vec::from_iter(names.iter().map(|name| {
         room.receipt("bob", name).unwrap();
@@ -110,12 +110,64 @@ fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_a
             Vec::from_iter(receipts.into_iter().map(|one| one.value.event.to_string()))
         })
     };
-    assert_eq!(read(before, at[8], at[8]).unwrap(), ["$8"]);
-    assert_eq!(read(at[3], at[4], at[9]).unwrap(), ["$4"]);
-    assert!(read(at[4], at[4], at[9]).unwrap().is_empty());
-    // The first two are no longer kept.
-    assert_eq!(read(before, at[0], at[2]).unwrap(), ["$2"]);
-    assert!(matches!(read(before, at[0], at[1]), Err(Error::Overloaded { .. })));
+    for (number, horizon) in at.iter().enumerate() {
+        assert_eq!(read(before, *horizon, *horizon).unwrap(), [format!("${number}")]);
+    }
+    assert_eq!(read(at[3], at[4], at[6]).unwrap(), ["$4"]);
+    assert!(read(at[4], at[4], at[6]).unwrap().is_empty());
+    // For the end of a range long before the horizon, a later one stands in, but none after the horizon.
+    let later: usize = read(before, at[0], at[20]).unwrap()[0][1..].parse().unwrap();
+    assert!((1..=20).contains(&later));
+}
+
+fn all_receipts(room: &Room) -> ReadReceipts {
+    ReadReceipts { room: room_id(), after: Position(0), upto: room.0.position() }
+}
+
+fn make_up_threads(room: &mut Room, name: &str, threads: std::ops::Range<usize>) {
+    for thread in threads {
+        room.receipt_in(Some(format!("$thread{thread:04}")), name, "unknown").unwrap();
+    }
+}
+
+#[test]
+fn a_user_of_another_server_has_receipts_for_only_the_newest_threads() {
+    let mut room = Room::with(&["ann", "eve:far"]);
+    room.0.finalize();
+    room.receipt("eve:far", "unknown").unwrap();
+    room.receipt_in(Some("main".into()), "eve:far", "unknown").unwrap();
+    make_up_threads(&mut room, "eve:far", 0..300);
+    let threads = room.0.read(all_receipts(&room)).unwrap().into_iter().map(|it| it.value.thread);
+    let newest = (200..300).map(|thread| Some(format!("$thread{thread:04}")));
+    assert!(threads.eq([None, Some("main".into())].into_iter().chain(newest)));
+    // One that is stored already would change nothing.
+    let before = room.0.position();
+    make_up_threads(&mut room, "eve:far", 200..300);
+    assert_eq!(room.0.position(), before);
+    make_up_threads(&mut room, "eve:far", 199..200);
+    assert_ne!(room.0.position(), before);
+}
+
+#[test]
+fn a_read_holds_a_bounded_number_of_other_servers_threads_and_every_other_receipt() {
+    let names = Vec::from_iter((0..25).map(|number| format!("eve{number}:far")));
+    let mut room = Room::with(&Vec::from_iter(names.iter().map(String::as_str).chain(["ann"])));
+    room.send([message("root", "ann", json!({}))]);
+    room.receipt_in(Some("$root".into()), "ann", "root").unwrap();
+    room.receipt(&names[0], "root").unwrap();
+    // Before the finalize all are stored, as by an earlier release.
+    make_up_threads(&mut room, &names[0], 100..400);
+    assert_eq!(room.0.read(all_receipts(&room)).unwrap().len(), 102);
+    let [few, many] = [&names[..20], &names[20..]].map(|names| {
+        names.iter().for_each(|name| make_up_threads(&mut room, name, 0..100));
+        let all = room.0.read(all_receipts(&room)).unwrap();
+        assert_eq!(
+            (all.len(), all.iter().filter(|it| it.value.event == "$root").count()),
+            (2002, 2)
+        );
+        room.0.bytes_read(all_receipts(&room))
+    });
+    assert!(many < few + few / 10, "{few} and {many}");
 }
 
 #[test]

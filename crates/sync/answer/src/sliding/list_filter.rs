@@ -5,7 +5,7 @@ use ruma::{RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
 use super::Labels;
-use crate::{RoomSource, Selection, Viewer, step::ENCRYPTION};
+use crate::{RoomSource, Viewer, outside, step::ENCRYPTION};
 
 const CREATE: &str = "m.room.create";
 /// Of room types, and of tags.
@@ -99,7 +99,7 @@ impl ListFilter {
         let Some(own) = viewer.memberships.last() else { return Ok(false) };
         let is_joined = own.value == Some(Membership::Join);
         let at = if is_joined { at } else { own.position };
-        let own = if is_joined { None } else { room.members(at, &[user.as_str()]).await?.pop() };
+        let own = if is_joined { None } else { outside::member(room, at, user.as_str()).await? };
         let brought = own.as_ref().and_then(|own| own.event.unsigned.stripped_state());
         let type_in = |create: Part| Some(create.get("type").text()?.into_owned());
         let (is_encrypted, kind) = match brought {
@@ -111,7 +111,7 @@ impl ListFilter {
                 )
             }
             None => {
-                let outline = room.state(at, Selection::Outline).await?;
+                let outline = outside::outline(room, at).await?;
                 let kind =
                     outline.get((CREATE, "")).and_then(|it| type_in(it.event.content.part()));
                 (outline.get(ENCRYPTION).is_some(), kind)

@@ -7,7 +7,7 @@ use halyard_answer::{
     Few, ITEMS_PER_BLOCK, LONG_LIST, List, OUTLINE, Placed, RoomSource, Selection, Shown,
     StateList, Step, Stretch, UserList, Viewer, is_present, sliding::Children,
 };
-use halyard_budget::{deferring_tag, take_turns, with_tab};
+use halyard_budget::{deferring_tag, memory_for, refund, take_turns, with_tab};
 use halyard_model::{
     AccountData, Added, CountingRules, Cursor, Error, Event, Frontier, MEMBER, Membership,
     Position, Receipt, Result, RoomTotals, StateKey, Sticky, THREADS_LISTED,
@@ -17,6 +17,7 @@ use halyard_protocol::{
     At, Owned, Query,
     deferred::{
         Deferrable, Deferring, ReadMoves, ReadStateAmong, ReadStatePage, StateCursor, StateRange,
+        shrink,
     },
     history::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
@@ -517,6 +518,24 @@ impl<B: Backend> RoomSource for View<'_, B> {
         let tag = deferring_tag().filter(|_| self.may_defer);
         let (state, has_any) = self.read(ReadStateAmong { range, keys, tag }).await?;
         Ok((List::new(Shown::all_of(state)), has_any))
+    }
+
+    async fn to_pass_on(&self, at: Position, keys: Vec<StateKey>) -> Result<Arc<StateList>> {
+        let (non_members, members, deleted) = (true, true, keys.iter().all(StateKey::is_member));
+        let range = StateRange {
+            non_members,
+            members,
+            deleted,
+            ..StateRange::changed(self.room(), None, at)
+        };
+        let tag = deferring_tag().filter(|_| self.may_defer);
+        let (mut state, _) = self.read(ReadStateAmong { range, keys, tag }).await?;
+        for (event, tag) in state.events.iter_mut().zip(tag.iter().cycle()) {
+            let read_bytes = event.bytes();
+            shrink(Arc::make_mut(event), self.id(), *tag);
+            refund(memory_for(read_bytes.saturating_sub(event.bytes())));
+        }
+        Ok(List::new(Shown::all_of(state)))
     }
 
     async fn moves(&self, after: Position, upto: Position) -> Result<Vec<(OwnedUserId, bool)>> {
