@@ -102,9 +102,9 @@ fn put_content(
     content: &Json,
 ) {
     let slot = |revision: u64| (user, room, kind, revision % REVISIONS_KEPT);
-    // The slot holds the oldest revision, which a reader needs until it has seen the next one.
+    // The slot holds the oldest revision, which readers need until the next one is ordered.
     let is_needed = revision >= REVISIONS_KEPT
-        && DATA_CONTENTS.stamp(txn, slot(revision + 1)).is_some_and(|it| txn.may_be_unseen(it));
+        && DATA_CONTENTS.stamp(txn, slot(revision + 1)).is_some_and(|it| txn.may_be_unordered(it));
     let table = if is_needed { DATA_CONTENTS } else { DATA_CONTENTS.without_undo() };
     table.put(txn, slot(revision), content);
 }

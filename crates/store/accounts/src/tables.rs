@@ -44,7 +44,7 @@ pub const ERASED: Table<User, ()> = Table::new(TableNo::ErasedAccounts).undoable
 pub const UPLOADED_BYTES: Table<User, u64> = Table::new(TableNo::UploadedBytes).undoable();
 
 /// The stream id that other servers know. It is written at each change of the user's keys.
-pub const KEY_STREAMS: Recent<User, u64> = Recent::new(TableNo::KeyStreams).undoable();
+pub const KEY_STREAMS: Recent<User, u64> = Recent::new(TableNo::KeyStreams);
 pub const KEY_COUNTS: Recent<(User, Device), KeyCounts> =
     Recent::new(TableNo::KeyCounts).undoable();
 /// Unclaimed one-time keys, oldest upload first.
@@ -74,7 +74,7 @@ pub const DELIVERIES: Table<(User, u128), Option<Device>> = Table::new(TableNo::
 
 /// Counts each piece of account data's rewrites.
 pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> =
-    Recent::new(TableNo::DataRevisions).undoable();
+    Recent::new(TableNo::DataRevisions);
 /// The contents of the latest revisions, in a ring, so that a write never copies the older ones.
 pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> =
     Table::new(TableNo::DataContents).undoable();

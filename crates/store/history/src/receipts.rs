@@ -23,7 +23,7 @@ use crate::{
 
 /// The event and the time, by whether the receipt is private, and by thread.
 const RECEIPTS: Recent<(OwnedRoomId, OwnedUserId, bool, String), (OwnedEventId, u64)> =
-    Recent::new(TableNo::Receipts).undoable();
+    Recent::new(TableNo::Receipts);
 /// Each key's newest receipt, under the commit that wrote it.
 const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(TableNo::ReceiptsByCommit);
 /// For a user of another server, the last threads that got their first receipt, and whether that was private.

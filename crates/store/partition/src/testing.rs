@@ -41,6 +41,8 @@ pub struct MemoryPartition {
     head: Head,
     memos: HashMap<String, Memo>,
     translations: Translations,
+    /// The log orders no more commits. Only positions from before that can be read at.
+    pub is_log_full: bool,
 }
 
 /// Of owners' rows and the commits' summaries, before any compression. Summaries are not kept.
@@ -67,7 +69,7 @@ impl MemoryPartition {
         let mut builder = Builder::default();
         register(&mut builder);
         let (applied, head, memos, translations) = Default::default();
-        Self { builder, applied, head, memos, translations }
+        Self { builder, applied, head, memos, translations, is_log_full: false }
     }
 
     /// Lets its commands write the newest format, by a commit of its own.
@@ -140,7 +142,8 @@ impl MemoryPartition {
         for piece in pieces.into_iter().flatten() {
             self.head.apply(Entry { piece: Some(piece), ..Entry::default() }, &mut self.applied);
         }
-        let positions = (self.head.commit > self.head.recorded).then(|| self.position());
+        let positions =
+            (self.head.commit > self.head.recorded && !self.is_log_full).then(|| self.position());
         let commits = vec![Sealed::new(self.head.commit.next(), &summary, draft.changes, adopts)];
         let entry =
             Entry { positions: positions.into_iter().collect(), commits, ..Entry::default() };

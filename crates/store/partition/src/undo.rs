@@ -58,9 +58,9 @@ pub(crate) fn founding_row() -> Change {
 }
 
 impl Rows {
-    /// Whether a reader who is behind `commit` may yet come, and is owed the rows as they were.
-    pub fn may_be_unseen(&self, commit: CommitNo) -> bool {
-        commit > settled(self)
+    /// Whether the log may have yet to order `commit`. While it cannot, every reader is behind that.
+    pub fn may_be_unordered(&self, commit: CommitNo) -> bool {
+        commit > HEAD.get(self, ()).unwrap_or_default().recorded
     }
 
     /// Whether undoable tables are read as they were before `commit`.

@@ -74,17 +74,20 @@ fn an_account_holds_no_more_data_than_a_sync_can_carry() {
 #[test]
 fn a_piece_and_the_keys_are_read_as_they_were_however_many_writes_await_the_log() {
     let mut store = with_devices(&["PHONE"]);
-    let positions = Vec::from_iter((0..40).map(|value| {
+    let mut horizon = Position(0);
+    for value in 0..50 {
+        store.is_log_full = value > 10;
         store.write(SetAccountData { user: ann(), data: data("m.direct", value) }).unwrap();
         store.write(keys::upload(Some(&keys::identity(&value.to_string())))).unwrap();
-        store.position()
-    }));
-    for (value, position) in (0..).zip(positions) {
-        let query = GetAccountData { user: ann(), room: None, kind: "m.direct".into() };
-        assert_eq!(store.read_at(position, query), Ok(Some(Json::of(&value))));
-        let keys = store.read_at(position, ReadKeys { users: vec![ann()], with_names: false });
-        assert_eq!(keys.unwrap()[0].stream_id, value + 1);
+        if !store.is_log_full {
+            horizon = store.position();
+        }
     }
+    let query = GetAccountData { user: ann(), room: None, kind: "m.direct".into() };
+    assert_eq!(store.read_at(horizon, query), Ok(Some(Json::of(&10))));
+    let keys = store.read_at(horizon, ReadKeys { users: vec![ann()], with_names: false });
+    assert_eq!(keys.unwrap()[0].stream_id, 11);
+    assert_eq!(load_at(&store, horizon).keys_changed, horizon);
 }
 
 #[test]

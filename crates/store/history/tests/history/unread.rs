@@ -96,9 +96,9 @@ fn a_redaction_withdraws_an_unread_message_once() {
 }
 
 #[test]
-fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was() {
+fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_all() {
     let mut room = Room::with(&["ann", "bob"]);
-    let names = Vec::from_iter((0..40).map(|number| number.to_string()));
+    let names = Vec::from_iter((0..10).map(|number| number.to_string()));
     let before = room.send(names.iter().map(|name| message(name, "ann", json!({}))));
     let at = Vec::from_iter(names.iter().map(|name| {
         room.receipt("bob", name).unwrap();
@@ -110,14 +110,27 @@ fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was() {
             Vec::from_iter(receipts.into_iter().map(|one| one.value.event.to_string()))
         })
     };
-    for (number, horizon) in at.iter().enumerate() {
-        assert_eq!(read(before, *horizon, *horizon).unwrap(), [format!("${number}")]);
+    assert_eq!(read(before, at[8], at[8]).unwrap(), ["$8"]);
+    assert_eq!(read(at[3], at[4], at[9]).unwrap(), ["$4"]);
+    assert!(read(at[4], at[4], at[9]).unwrap().is_empty());
+    // The first two are no longer kept.
+    assert_eq!(read(before, at[0], at[2]).unwrap(), ["$2"]);
+    assert!(matches!(read(before, at[0], at[1]), Err(Error::Overloaded { .. })));
+}
+
+#[test]
+fn a_receipt_is_read_as_it_was_however_many_await_the_log() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let names = Vec::from_iter((0..40).map(|number| number.to_string()));
+    room.send(names.iter().map(|name| message(name, "ann", json!({}))));
+    room.receipt("bob", "0").unwrap();
+    let all = all_receipts(&room);
+    room.0.is_log_full = true;
+    for name in &names[1..] {
+        room.receipt("bob", name).unwrap();
+        let read = room.0.read_at(all.upto, all.clone()).unwrap();
+        assert!(read.iter().map(|it| it.value.event.as_str()).eq(["$0"]));
     }
-    assert_eq!(read(at[3], at[4], at[6]).unwrap(), ["$4"]);
-    assert!(read(at[4], at[4], at[6]).unwrap().is_empty());
-    // For the end of a range long before the horizon, a later one stands in, but none after the horizon.
-    let later: usize = read(before, at[0], at[20]).unwrap()[0][1..].parse().unwrap();
-    assert!((1..=20).contains(&later));
 }
 
 fn all_receipts(room: &Room) -> ReadReceipts {

@@ -93,7 +93,15 @@ impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
 
 /// Keeps each key's last few values, for small values that are overwritten without end. A query
 /// whose horizon is older than all of them is refused, and its caller asks again with a newer one.
-pub struct Recent<K, V>(Table<K, Versions<V>>);
+/// There is none while the log orders nothing, so the value at the newest horizon is always kept.
+pub struct Recent<K, V>(Table<K, Versions<V>>, Readers);
+
+/// For whom it keeps an undo copy of values that it drops.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Readers {
+    AtTheNewestHorizon,
+    All,
+}
 
 const SUPERSEDED_KEPT: usize = 7;
 
@@ -118,17 +126,16 @@ impl<V> Versions<V> {
 
 impl<K: Key, V> Recent<K, V> {
     pub const fn new(no: TableNo) -> Self {
-        Self(Table::part(no, 3))
+        Self(Table::part(no, 3).undoable(), Readers::AtTheNewestHorizon)
     }
 
     pub const fn id(&self) -> TableId<K> {
         self.0.id()
     }
 
-    /// Has a deletion, too, show only to queries whose horizon includes it. And a key that changes
-    /// very often can still be read at any horizon whose later commits can be taken back.
+    /// Has a key that changes very often still be read at any horizon whose later commits can be taken back.
     pub const fn undoable(self) -> Self {
-        Self(self.0.undoable())
+        Self(self.0, Readers::All)
     }
 }
 
@@ -187,7 +194,11 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
                 if superseded.iter().filter(|(_, value)| value.is_some()).count() > SUPERSEDED_KEPT
                 {
                     let mut dropped = superseded.len() - SUPERSEDED_KEPT;
-                    if self.0.is_undoable && superseded[dropped].0 > undo::settled(txn) {
+                    let is_needed = match self.1 {
+                        Readers::AtTheNewestHorizon => txn.may_be_unordered(superseded[dropped].0),
+                        Readers::All => superseded[dropped].0 > undo::settled(txn),
+                    };
+                    if is_needed {
                         // A reader may still need them. One copy of the row keeps them all.
                         (table, dropped) = (table.undoable(), superseded.len() - 1);
                     }
