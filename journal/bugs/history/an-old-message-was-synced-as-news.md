@@ -23,3 +23,11 @@ Cost: a message of the other side of a split, which was written before our join 
 
 The random test also found old redactions out of order, in 2 of 30 seeds: one that erased a held event was always synced. Now that [late erasures are announced](a-late-redaction-reached-no-device.md), that is done only
 if its target was synced.
+
+Of 400 seeds, one then showed a fault of this fix. A state event of the other side of a split had come as news, and a later message of that side was taken for history, and so preceded it. An event whose state has such
+news is no ancestor of our join either, and stays news (`an_old_event_that_news_builds_on_stays_news_if_its_state_has_news`).
+
+## What is left
+
+That message is still misplaced if nothing builds on it. Taking a claimed state as proof there would let any server replay old events as news. And seed 120 has an event come as news while a hole of our stay,
+which leads to it, has not been fetched yet. Only fetching before listing would settle these two. That was not built, since a hole that nobody fills would then delay every transaction with a shallow event.

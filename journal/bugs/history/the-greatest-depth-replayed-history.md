@@ -20,3 +20,5 @@ Cost: in such a room, an event that is taken for the past makes the background f
 ## Test
 
 The odd seeds of `parents_precede_children_whichever_old_events_lagging_servers_build_on`, and the second room of `an_old_message_is_no_news_when_a_lagging_server_builds_on_it`.
+
+In 2 of 200 further odd seeds, a hole then drew in an event that was dated after it, since every hole there is deep enough. Such a hole now draws only what is dated before its own slot.

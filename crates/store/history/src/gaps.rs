@@ -146,6 +146,7 @@ fn choose_slots<'a>(
             |slot: &Slot| descendant.is_none_or(|it| it.index < 0 || *slot <= Slot::before(it));
         let earliest = memberships.get(&event.id).copied().filter(is_credible);
         let written_ms = written[&event.id];
+        let moment = Moment { depth: event.depth, origin_server_ts: written_ms };
         let before_descendants = [
             descendant.map(Slot::before),
             holes::bound_of(rows, room, &event.id),
@@ -158,16 +159,13 @@ fn choose_slots<'a>(
             let last_gap = known.map_or(THIS_COMMIT, |slot| slot.commit);
             let hole = open.iter().find(|holes::Deepest { slot, depth, seen_ms }| {
                 *depth > event.depth
+                    && !slot.is_dated_before(moment)
                     && *seen_ms >= written_ms
                     && Some(*slot) > floor
                     && (slot.commit >= last_gap || dates.allow_guess(slot.commit, written_ms))
             });
             let ceiling = known.into_iter().chain(hole.map(|hole| hole.slot)).min()?;
-            Some(Slot::between(
-                floor,
-                ceiling,
-                Moment { depth: event.depth, origin_server_ts: written_ms },
-            ))
+            Some(Slot::between(floor, ceiling, moment))
         };
         let slot =
             from(earliest, &mut dates).and_then(|slot| match dates.spare(slot, written_ms) {

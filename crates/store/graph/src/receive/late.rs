@@ -66,6 +66,7 @@ impl Graph<'_> {
             // The missing parent would lie between the two.
             let is_side = || {
                 event.pdu.fields.depth + 1 >= *missing_depth.get_or_init(|| self.missing_depth())
+                    || self.follows_news(&event)
             };
             let is_of_a_stay = |target: &Node| target.states.is_some() && !self.is_past(target);
             if is_live && !is_replay() || built_on.contains(event.id()) && is_side() {
@@ -74,6 +75,15 @@ impl Graph<'_> {
                 self.placed[index].shown = Shown::Late(None);
             }
         }
+    }
+
+    /// Whether the state before an event has a value that came as news since our join.
+    fn follows_news(&self, event: &Node) -> bool {
+        let Some((join, states)) = self.entry().zip(event.states) else { return false };
+        let changes =
+            join.states.into_iter().flat_map(|it| self.forest.diff(it.after, states.before));
+        let mut values = changes.filter(|slot| slot.new > join.no).map(|slot| self.node(slot.new));
+        values.any(|value| value.states.is_some() && !self.is_past(&value))
     }
 
     /// Moves each placement that is not live before those of its descendants. A review, a released

@@ -68,6 +68,12 @@ impl Slot {
         floor.into_iter().fold(Self { start, ..ceiling }, Self::max)
     }
 
+    /// At the greatest depth, only this says that a hole here does not lead to an event.
+    pub fn is_dated_before(self, written: Moment) -> bool {
+        written.depth >= Moment::GREATEST_DEPTH
+            && self <= Self::between(None, Self::end_of_gap(self.commit), written)
+    }
+
     pub fn next(self) -> Self {
         Self { start: self.start + INDEXES_A_SLOT, ..self }
     }

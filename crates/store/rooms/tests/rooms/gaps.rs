@@ -274,3 +274,50 @@ fn a_message_that_is_sent_after_its_child_is_never_unread() {
     let before = scene.receive(scene.claiming(&child, &child)).unwrap().totals.tally;
     assert_eq!(scene.push(&[&late]).unwrap().totals.tally, before);
 }
+
+/// `fork <- {five messages <- join, topic <- between <- side <- late}`, where `between` comes last. Returns
+/// the first three of that branch, and the order in which they are listed.
+fn side_in_pieces(is_built_on: bool) -> ([OwnedEventId; 3], Vec<OwnedEventId>) {
+    let mut scene = Scene::outside(V11);
+    let fork = scene.history.last();
+    let topic = scene.history.append(setting(ADMIN, "topic", json!({ "topic": "new" })));
+    let [between, side] = ["between", "side"].map(|it| scene.history.append(message(BOB, it)));
+    scene.history.add(&[&fork], message(BOB, "1"));
+    ["2", "3", "4", "5"].into_iter().for_each(|body| _ = scene.history.append(message(BOB, body)));
+    scene.enter();
+    scene.receive(scene.claiming(&topic, &topic));
+    let late = scene.history.add(&[&side], message(BOB, "late"));
+    let mut request = scene.claiming(&side, &side);
+    request.events.extend(is_built_on.then(|| scene.history.signed(&late)));
+    scene.receive(request);
+    scene.backfill(scene.history.push(&[&between]));
+    let (branch, mut listed) = ([topic, between, side], scene.all_listed());
+    listed.retain(|id| branch.contains(id));
+    (branch, listed)
+}
+
+#[test]
+fn an_old_event_that_news_builds_on_stays_news_if_its_state_has_news() {
+    let (branch, listed) = side_in_pieces(true);
+    assert_eq!(listed, branch);
+}
+
+/// A known issue. This fails once it is fixed.
+#[test]
+fn a_side_from_before_our_join_that_is_sent_in_pieces_is_listed_out_of_order() {
+    let ([topic, between, side], listed) = side_in_pieces(false);
+    assert_eq!(listed, [between, side, topic]);
+}
+
+/// `join <- early <- between <- link <- shown`, where `early` is sent while `link` is a hole. A known
+/// issue. This fails once it is fixed.
+#[test]
+fn an_event_that_is_sent_before_the_hole_that_leads_to_it_is_fetched_follows_its_descendant() {
+    let (mut scene, _) = Scene::joined(V11);
+    let [early, _, link, shown] =
+        ["early", "between", "link", "shown"].map(|it| scene.history.append(message(BOB, it)));
+    scene.receive(scene.claiming(&shown, &shown));
+    assert!(scene.holes().contains(&link));
+    scene.push(&[&early]);
+    assert_eq!(scene.listed_from(&shown), [shown, early]);
+}

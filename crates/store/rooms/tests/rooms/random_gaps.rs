@@ -436,7 +436,7 @@ fn parents_precede_children_whichever_old_events_lagging_servers_build_on() {
     let mut faults = Vec::new();
     for seed in 0..seeds {
         let mut play = Play::new(seed);
-        let (since, mut dates) = (play.scene.history.events.len(), now_ms() - 1_000..);
+        let (since, mut dates) = (play.scene.history.events.len(), 1_700_000_000_000..);
         let depth = if seed % 2 == 1 { Moment::GREATEST_DEPTH } else { since as u64 + 1 };
         play.scene.history.append_at_depth(message(BOB, "first"), depth);
         for ts in dates.by_ref().take(play.rng.random_range(5..30)) {
