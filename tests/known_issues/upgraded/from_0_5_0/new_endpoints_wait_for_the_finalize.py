@@ -44,7 +44,7 @@ async def main() -> list[str]:
         async def reserve() -> int:
             return (await request(ann.session, "POST", f"{ann.url}/_matrix/media/v1/create", ann.token, {})).status
 
-        assert await statuses() == [404, 404, 403, 200, 403, 200, 200]
+        assert await statuses() == [404, 404, 403, 200, 200, 200, 200]
         assert await reserve() == 404
         commands = [["disk"], ["notice", "--all", "Hello"], ["accounts", "add-email", "ann", "ann@a.test"]]
         for words in commands:
