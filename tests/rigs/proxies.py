@@ -10,7 +10,7 @@ from pathlib import Path
 
 from rigs.launch import Process, next_address
 
-DEPLOY = Path(__file__).parents[2] / "deploy"
+DEPLOY = Path(__file__).resolve().parents[2] / "deploy"
 
 
 def listens(address: str) -> bool:

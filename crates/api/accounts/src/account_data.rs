@@ -61,6 +61,7 @@ pub async fn edit(
         let content = parsing(expected.as_ref(), &rewrite).await?;
         refund(charged().saturating_sub(before));
         let data = AccountData { room, kind, content };
+        services.quotas.admit_rewrite(&user, data.content.as_str().len())?;
         match services.cluster.write(SwapAccountData { user, data, expected }).await? {
             Ok(()) => return Ok(()),
             Err(current) => expected = current,

@@ -148,6 +148,8 @@ async fn write_other_field(services: &Services, command: SetProfileField) -> Res
             "Until this server's upgrade is finalized, a profile has no such field",
         ));
     }
+    // That is the most that the spec allows a profile.
+    services.quotas.admit_rewrite(&command.user, 64 << 10)?;
     services.cluster.write(command).await
 }
 

@@ -113,10 +113,23 @@ impl Quotas {
             if !is_needed || bytes > LARGEST_NEED_BYTES {
                 return Err(over_quota());
             }
-            self.needs.check_many(user.as_str(), (bytes + ROWS_BYTES) as u32 >> 10)?;
+            self.pace(user, bytes)?;
         }
         name_payer(payer);
         Ok(())
+    }
+
+    /// For a change that stores the whole of a value again, however little of it the request names.
+    /// Beyond the quota only a deletion gets this far, and it is paced like any small necessary write.
+    pub fn admit_rewrite(&self, user: &UserId, bytes: usize) -> Result<()> {
+        match self.refuses(&Payer::account(user, Usage::Writes)) {
+            true => self.pace(user, bytes),
+            false => Ok(()),
+        }
+    }
+
+    fn pace(&self, user: &UserId, bytes: usize) -> Result<()> {
+        self.needs.check_many(user.as_str(), (bytes + ROWS_BYTES) as u32 >> 10)
     }
 
     /// For a page, which is no endpoint.
