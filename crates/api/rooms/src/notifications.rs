@@ -7,6 +7,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use futures::future::try_join_all;
 use halyard_answer::{PageToken, Settings};
+use halyard_budget::charge;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable};
 use halyard_model::{
     Cursor, Error, Frontier, Json, Membership, PartitionId, Result, Urgency, object,
@@ -17,13 +18,19 @@ use halyard_protocol::{
     notifications::{ListNotifications, Notified},
 };
 use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
+use postcard::experimental::serialized_size;
 use ruma::{OwnedRoomId, UserId, api::client::push::get_notifications::v3::Request, serde::Raw};
 use serde::Serialize;
 
-use crate::{reader::Reader, threads::Bundles};
+use crate::{
+    reader::{IgnoreList, Reader},
+    threads::Bundles,
+};
 
 const DEFAULT_LIMIT: u32 = 50;
 const LARGEST_LIMIT: u32 = 100;
+/// Of the rules in one query, unless one room's have more. Each has the whole ignore list when it is sent.
+const RULES_A_QUERY_BYTES: usize = 256 << 10;
 
 #[derive(Serialize)]
 pub struct Response {
@@ -71,7 +78,7 @@ pub async fn list(
         only_highlights,
         limit: limit + 1,
     };
-    let lists = by_partition(query, frontier, rooms, &settings).into_iter();
+    let lists = in_queries(query, frontier, rooms, &settings).await?.into_iter();
     let lists =
         lists.map(|(partition, query)| ctx.cluster.read_partition(frontier, partition, query));
     let mut found = Vec::from_iter(try_join_all(lists).await?.into_iter().flatten());
@@ -83,9 +90,10 @@ pub async fn list(
 
     let mut by_room = BTreeMap::<_, Vec<_>>::new();
     found.into_iter().for_each(|it| by_room.entry(it.room.clone()).or_default().push(it));
+    let ignored = IgnoreList::default();
     let shown = by_room.into_iter().map(|(room, found)| async {
         let reader = Reader::open(ctx.clone(), room, user.clone()).await?;
-        show(reader.on_device(device, life), &rules, found).await
+        show(reader.on_device(device, life).sharing(&ignored), &rules, found).await
     });
     let mut shown = Vec::from_iter(try_join_all(shown).await?.into_iter().flatten());
     shown.sort_unstable_by_key(|(cursor, _)| Reverse(*cursor));
@@ -104,24 +112,40 @@ async fn rules_of(ctx: &Ctx, frontier: &Frontier, user: &UserId) -> Result<(Sett
     Ok((settings, PushRules::parse(user, rules)))
 }
 
-/// A copy of `query` for each partition, with the joined rooms that it has.
-fn by_partition(
+/// Copies of `query` that share out the joined rooms. Most partitions get one.
+async fn in_queries(
     query: ListNotifications,
     frontier: &Frontier,
     rooms: Vec<MemberRoom>,
     settings: &Settings,
-) -> BTreeMap<PartitionId, ListNotifications> {
-    let mut queries = BTreeMap::new();
+) -> Result<Vec<(PartitionId, ListNotifications)>> {
+    let mut by_partition = BTreeMap::<_, Vec<(_, Vec<_>)>>::new();
     for room in rooms.into_iter().filter(|it| it.membership() == Some(Membership::Join)) {
         let (rules, room) = (settings.counting_rules(&room.room), room.room);
-        let partition = frontier.map.partition_of(room.as_str());
-        let groups = &mut queries.entry(partition).or_insert_with(|| query.clone()).rooms;
-        match groups.iter_mut().find(|(known, _)| *known == rules) {
-            Some((_, alike)) => alike.push(room),
-            None => groups.push((rules, vec![room])),
+        let groups = by_partition.entry(frontier.map.partition_of(room.as_str())).or_default();
+        if let Some((_, alike)) = groups.iter_mut().find(|(known, _)| *known == rules) {
+            alike.push(room);
+        } else {
+            charge(rules.as_ref().map_or(0, |it| size_of_val(&it.rules[..]))).await?;
+            groups.push((rules, vec![room]));
         }
     }
-    queries
+    let (mut queries, mut ignored_bytes) = (Vec::<(_, ListNotifications)>::new(), None);
+    for (partition, groups) in by_partition {
+        let mut room_left = None::<usize>;
+        for group in groups {
+            let bytes = group.0.as_ref().map_or(0, |it| {
+                let ignored = || serialized_size(&it.ignored).unwrap_or_default();
+                *ignored_bytes.get_or_insert_with(ignored) + size_of_val(&it.rules[..])
+            });
+            room_left = room_left.and_then(|left| left.checked_sub(bytes)).or_else(|| {
+                queries.push((partition, query.clone()));
+                Some(RULES_A_QUERY_BYTES.saturating_sub(bytes))
+            });
+            queries.last_mut().expect("one has been begun").1.rooms.push(group);
+        }
+    }
+    Ok(queries)
 }
 
 /// All are of the reader's room.

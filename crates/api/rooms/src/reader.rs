@@ -9,8 +9,8 @@ use halyard_answer::{
 };
 use halyard_http::{Ctx, not_in, state_pages};
 use halyard_model::{
-    Added, Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
-    StateKey, Visibility, agreed_ms,
+    Added, Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Ignored, Life, Membership, Position,
+    Result, StateKey, Visibility, agreed_ms,
 };
 use halyard_protocol::{
     Owned, Query,
@@ -39,8 +39,11 @@ pub struct Reader {
     device: Option<OwnedDeviceId>,
     frontier: Arc<Frontier>,
     standing: Option<MemberRoom>,
-    ignored: Arc<OnceCell<HashSet<OwnedUserId>>>,
+    ignored: IgnoreList,
 }
+
+/// A user's, which is read when it is first needed. Clones share it.
+pub type IgnoreList = Arc<OnceCell<Arc<Ignored>>>;
 
 impl Reader {
     pub async fn open(ctx: Ctx, room: OwnedRoomId, user: OwnedUserId) -> Result<Self> {
@@ -52,6 +55,11 @@ impl Reader {
 
     pub fn on_device(self, device: &DeviceId, life: Life) -> Self {
         Self { device: Some(life.of(device).into_owned()), ..self }
+    }
+
+    /// For one of a request's many readers, since the list may be large.
+    pub fn sharing(self, ignored: &IgnoreList) -> Self {
+        Self { ignored: ignored.clone(), ..self }
     }
 
     /// Moves on to everything committed so far.
@@ -66,8 +74,12 @@ impl Reader {
         self.ctx.cluster.read(&self.frontier, query).await
     }
 
-    pub async fn ignored_users(&self) -> Result<&HashSet<OwnedUserId>> {
-        self.ignored.get_or_try_init(|| ignored_by(&self.ctx, &self.frontier, &self.user)).await
+    pub async fn ignored_users(&self) -> Result<&Arc<Ignored>> {
+        let read = async || {
+            let listed = ignored_by(&self.ctx, &self.frontier, &self.user).await?;
+            Ok(Arc::new(Ignored::from_iter(listed)))
+        };
+        self.ignored.get_or_try_init(read).await
     }
 
     pub fn viewer(&self) -> Viewer<'_> {

@@ -26,7 +26,7 @@ use self::request::{Around, Batch, Criteria, Grouping};
 use crate::{
     page_state::{self, Extent},
     paging::Walk,
-    reader::{Reader, Select, ignored_by},
+    reader::{IgnoreList, Reader, Select, ignored_by},
     threads::Bundles,
 };
 
@@ -101,9 +101,10 @@ async fn search(ctx: Ctx, request: Repeatable<Client<Search>>) -> ApiResult<Json
     let end = hits.last().filter(|_| has_more).map(|last| last.precedence);
 
     let rooms = BTreeSet::from_iter(hits.iter().map(|hit| hit.room.clone()));
+    let ignored = IgnoreList::default();
     let open = async |room: OwnedRoomId| {
         let reader = Reader::open(ctx.clone(), room.clone(), user.clone()).await?;
-        Ok::<_, Error>((room, reader.on_device(&device, life)))
+        Ok::<_, Error>((room, reader.on_device(&device, life).sharing(&ignored)))
     };
     let readers = BTreeMap::from_iter(try_join_all(rooms.into_iter().map(open)).await?);
     let shown = hits.into_iter().map(|hit| show(readers[&hit.room].clone(), hit, criteria.around));

@@ -1,6 +1,6 @@
 //! A room's list of threads, and the aggregations that are bundled with events read from history.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use halyard_answer::{MOST_TIMELINE_BYTES, PageToken, render_bundled};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, check_choice};
@@ -64,7 +64,7 @@ pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<R
 /// Renders events with `unsigned["m.relations"]`.
 pub struct Bundles<'a> {
     reader: &'a Reader,
-    ignored: Ignored,
+    ignored: Arc<Ignored>,
     by_event: HashMap<OwnedEventId, Bundle>,
     /// What the reader was at the events that came too late for sync.
     memberships: HashMap<OwnedEventId, Membership>,
@@ -109,7 +109,7 @@ impl<'a> Bundles<'a> {
             Err(error) if error.is_refusal() => return Ok(()),
             reach => reach?,
         };
-        self.ignored = reader.ignored_users().await?.iter().cloned().collect();
+        self.ignored = reader.ignored_users().await?.clone();
         let (room, ignored) = (reader.room.clone(), self.ignored.clone());
         let most_bytes = Added::new(MOST_TIMELINE_BYTES);
         let query =

@@ -1,5 +1,7 @@
 //! Threads, and the summaries of an event's relations that are bundled with it.
 
+use std::sync::Arc;
+
 use halyard_model::{Added, Cursor, Ignored, Membership, Position};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -33,7 +35,7 @@ pub struct ReadBundles {
     pub events: Vec<OwnedEventId>,
     pub at: Position,
     pub reader: Onlooker,
-    pub ignored: Ignored,
+    pub ignored: Arc<Ignored>,
     /// The reply ends with the bundle that takes it to so many [bytes](Bundle::bytes).
     pub most_bytes: Added<usize, 6>,
 }

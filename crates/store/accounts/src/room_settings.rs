@@ -156,8 +156,25 @@ fn rule_for(rule: Part, old: &str, new: &str) -> Option<Json> {
 
 /// `None` if `change` leaves every field as it is.
 fn change_fields(object: Part, change: impl Fn(&str, Part) -> Option<Json>) -> Option<Json> {
-    let changed = object.fields().filter_map(|(name, value)| Some((change(&name, value)?, name)));
-    let changed = Vec::from_iter(changed.map(|(value, name)| (name, value)));
-    let all = object.fields().map(|(name, value)| (name, value.into()));
-    (!changed.is_empty()).then(|| Json::object(all.chain(changed)))
+    let (last_of_each, mut is_changed) = (BTreeMap::from_iter(object.fields()), false);
+    let changed = Json::object(last_of_each.into_iter().map(|(name, value)| {
+        let changed = change(&name, value).inspect(|_| is_changed = true);
+        (name, changed.unwrap_or_else(|| value.into()))
+    }));
+    is_changed.then_some(changed)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::value::RawValue;
+
+    use super::*;
+
+    #[test]
+    fn only_the_last_of_a_repeated_name_counts() {
+        let chats: &RawValue = serde_json::from_str(r#"{"@a:b":["old"],"@a:b":["kept"]}"#).unwrap();
+        assert_eq!(add_direct_chat(&chats.into(), "old", "new"), None);
+        let longer = add_direct_chat(&chats.into(), "kept", "new").unwrap();
+        assert_eq!(longer.as_str(), r#"{"@a:b":["kept","new"]}"#);
+    }
 }

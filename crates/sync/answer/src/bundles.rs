@@ -56,7 +56,7 @@ pub(crate) async fn attach(
     if events.is_empty() {
         return Ok(());
     }
-    let ignored = (*question.settings.ignored).clone();
+    let ignored = question.settings.ignored.clone();
     let viewer = question.viewer(room);
     let (reader, at) = (viewer.into(), timeline.upto);
     let most = share_of_bytes(question).min(MOST_TIMELINE_BYTES);

@@ -23,10 +23,14 @@ const MOST_BYTES_TRIED: usize = 64 << 20;
 #[derive(Clone, Debug, Default)]
 pub struct Labels {
     direct: BTreeSet<String>,
-    /// The rooms that have each tag.
-    tagged: BTreeMap<String, BTreeSet<OwnedRoomId>>,
+    /// The hashes of each room's tags, ascending. So they take no more than their text, however many there are.
+    tagged: BTreeMap<OwnedRoomId, Arc<[u64]>>,
     /// Of the joined spaces that one request names.
     children: BTreeMap<String, Arc<Children>>,
+}
+
+fn hash(tag: &str) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(tag.as_bytes())
 }
 
 /// The rooms that a space names.
@@ -66,20 +70,18 @@ impl Labels {
     }
 
     /// `written` has at most one item for each room and type.
-    pub fn take_in<'a>(&mut self, written: impl Iterator<Item = &'a AccountData> + Clone) {
-        let written = written.filter(|data| Self::depend_on(data));
-        let retagged = BTreeSet::from_iter(written.clone().filter_map(|data| data.room.as_ref()));
-        self.tagged.retain(|_, rooms| {
-            rooms.retain(|room| !retagged.contains(room));
-            !rooms.is_empty()
-        });
-        for AccountData { room, content, .. } in written {
+    pub fn take_in<'a>(&mut self, written: impl Iterator<Item = &'a AccountData>) {
+        for AccountData { room, content, .. } in written.filter(|data| Self::depend_on(data)) {
             if let Some(room) = room {
-                for (tag, _) in content.get("tags").fields() {
-                    self.tagged.entry(tag.into_owned()).or_default().insert(room.clone());
-                }
+                let mut tags = Vec::from_iter(content.get("tags").fields().map(|it| hash(&it.0)));
+                tags.sort_unstable();
+                match tags.is_empty() {
+                    true => self.tagged.remove(room),
+                    false => self.tagged.insert(room.clone(), tags.into()),
+                };
             } else {
-                let rooms = content.part().fields().flat_map(|(_, rooms)| rooms.items());
+                let last_of_each = BTreeMap::from_iter(content.part().fields());
+                let rooms = last_of_each.into_values().flat_map(|rooms| rooms.items());
                 self.direct = rooms.filter_map(|room| Some(room.text()?.into_owned())).collect();
             }
         }
@@ -91,9 +93,10 @@ impl Labels {
 
     /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
-        let rooms = self.tagged.values().flatten().map(|room| room.as_str());
-        let names = self.direct.iter().chain(self.tagged.keys()).map(String::as_str).chain(rooms);
-        size_of::<Self>() + names.map(|name| NAME_WEIGHT + name.len()).sum::<usize>()
+        let rooms = self.tagged.keys().map(|room| room.as_str());
+        let names = self.direct.iter().map(String::as_str).chain(rooms);
+        let tags = self.tagged.values().map(|tags| size_of_val(&**tags));
+        size_of::<Self>() + names.map(|name| NAME_WEIGHT + name.len()).chain(tags).sum::<usize>()
     }
 
     pub(super) fn is_direct(&self, room: &RoomId) -> bool {
@@ -101,7 +104,8 @@ impl Labels {
     }
 
     pub(super) fn has_any(&self, room: &RoomId, tags: &[String]) -> bool {
-        tags.iter().filter_map(|tag| self.tagged.get(tag)).any(|rooms| rooms.contains(room))
+        let own = self.tagged.get(room);
+        own.is_some_and(|own| tags.iter().any(|tag| own.binary_search(&hash(tag)).is_ok()))
     }
 
     pub(super) fn is_child(&self, room: &RoomId, spaces: &[String]) -> bool {
@@ -153,7 +157,10 @@ impl Labels {
 
     /// Zero for no tags.
     pub(super) fn fingerprint_of<'a>(&self, tags: impl Iterator<Item = &'a String>) -> u64 {
-        let rooms = Vec::from_iter(tags.map(|tag| self.tagged.get(tag)));
+        let rooms = Vec::from_iter(tags.map(|tag| hash(tag)).map(|tag| {
+            let tagged = self.tagged.iter().filter(|(_, own)| own.binary_search(&tag).is_ok());
+            Some(Vec::from_iter(tagged.map(|(room, _)| room))).filter(|rooms| !rooms.is_empty())
+        }));
         if rooms.is_empty() { 0 } else { fingerprint(&rooms) }
     }
 }
