@@ -23,7 +23,7 @@ use ruma::{
     serde::Raw,
 };
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::Value;
 
 use crate::remote::{self, ByUser, Sound, own_users, sound};
 
@@ -103,7 +103,7 @@ async fn query(
     let (local, (answers, failures)) = join(query_local(&ctx, local, Some(&user)), asking).await;
     let (mut response, failure) = local?;
     response.failures = failures;
-    let failure = failure.map(|error| json!({ "message": error.to_string() }));
+    let failure = failure.map(|error| Value::from_iter([("message", error.to_string())]));
     response.failures.extend(failure.map(|it| (ctx.server_name.to_string(), it)));
     for (server, RemoteKeys { device_keys, master_keys, self_signing_keys }) in answers {
         let devices = own_users(&ctx, &server, device_keys);
