@@ -8,6 +8,9 @@ use tokio::time::timeout;
 
 use crate::{Objects, gathering::SILENCE};
 
+/// The most that the loss of every disk should cost.
+pub const PROMISED_LAG: Duration = Duration::from_secs(10);
+
 /// Answered by each log and store node that has an archive, unless that fails or hangs.
 #[derive(Serialize, Deserialize)]
 pub struct ReadArchiveId;
@@ -69,6 +72,11 @@ impl Condition {
         Some(Duration::from_millis(self.asked_at_ms.saturating_sub(self.whole_at_ms?)))
     }
 
+    /// The lag, or else for how long this leader has worked on the first restore point.
+    pub(crate) fn lag_or_wait(&self) -> Duration {
+        self.lag().unwrap_or(Duration::from_millis(self.asked_at_ms.saturating_sub(self.since_ms)))
+    }
+
     /// Why old data stays for longer than it should.
     pub fn expiry_trouble(&self) -> Option<&str> {
         let old_base =
@@ -80,7 +88,6 @@ impl Condition {
 /// Sets the gauges, which are zero on a node that runs no rounds.
 pub fn report(condition: Option<Condition>) {
     let it = condition.unwrap_or_default();
-    let waited = Duration::from_millis(it.asked_at_ms.saturating_sub(it.since_ms));
-    metrics::gauge!("halyard_archive_lag_seconds").set(it.lag().unwrap_or(waited).as_secs_f64());
+    metrics::gauge!("halyard_archive_lag_seconds").set(it.lag_or_wait().as_secs_f64());
     metrics::gauge!("halyard_archive_expiry_failing").set(f64::from(it.expiry_trouble().is_some()));
 }

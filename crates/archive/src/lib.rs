@@ -37,6 +37,7 @@ mod gathering;
 mod objects;
 mod opening;
 mod orders;
+mod reach;
 mod restore;
 mod rounds;
 mod sequel;
@@ -48,7 +49,9 @@ mod verdict;
 pub use self::{
     choice::time_text,
     cipher::Cipher,
-    condition::{Condition, ReadArchiveId, ReadCondition, ReadExpiryLag, report, tell_id},
+    condition::{
+        Condition, PROMISED_LAG, ReadArchiveId, ReadCondition, ReadExpiryLag, report, tell_id,
+    },
     cuts::Owner,
     objects::Objects,
     opening::history_of,

@@ -24,7 +24,8 @@ pub struct Opened {
     /// The last that can be read.
     pub tip: Option<Cut>,
     /// A copy that was made while the archive grew may lack any object, so no new cut builds on it.
-    /// An archive counts as one if it needs a secret that `cluster.key` has lost.
+    /// An archive counts as one if it needs a secret that `cluster.key` has lost, or has a later format
+    /// than the cluster, which may be on its way back to a release that cannot read that.
     pub is_copy: bool,
     pub read_again_at: Option<Instant>,
 }
@@ -71,7 +72,7 @@ impl Leader<'_> {
         let twins = || record.archives.values().filter(|known| known.id == archive.id);
         let is_copy = match &tip {
             None => false,
-            Some(tip) if !opens(tip) => true,
+            Some(tip) if !opens(tip) || tip.frontier.map.format() > log.map.format() => true,
             // After an upgrade or a restore, nothing says whether it is the original.
             Some(tip) if found.is_some() && twins().count() == 0 => {
                 !Moment::of(objects.clone(), tip.clone()).is_complete().await?

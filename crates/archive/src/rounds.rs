@@ -24,7 +24,7 @@ use crate::{
     now_ms,
     opening::{Opened, history_of},
     orders::Keep,
-    report,
+    reach, report,
     standing::Warden,
 };
 
@@ -67,6 +67,12 @@ pub async fn lead(
     let answering = now.clone();
     let lag = move || answering().unwrap_or_default().expiry_lag;
     cluster.network().on(move |ReadExpiryLag| std::future::ready(lag()));
+    cluster.network().spawn(reach::watch(
+        cluster.clone(),
+        warden.clone(),
+        objects.clone(),
+        now.clone(),
+    ));
     let until = async |leads: bool| {
         while warden.log_term().is_some() != leads {
             report(now());

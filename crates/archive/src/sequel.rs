@@ -9,6 +9,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -22,7 +23,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Moment, Objects,
+    Moment, Objects, PROMISED_LAG,
     cuts::{Cut, CutName},
     objects::unless_lost,
     source::group,
@@ -39,6 +40,7 @@ pub struct Sequel {
 struct Stretch {
     /// That of its first cut, unless the moment is in it.
     start: Option<Frontier>,
+    began_ms: u64,
     /// Its last cut, and its last whole one for the partitions that the former lacks.
     ends: Vec<Cut>,
     /// See [`Witness::was_left`].
@@ -126,14 +128,20 @@ impl Sequel {
             lasts.last().is_some_and(|it| it.name == newest),
             "{newest} in {objects} is damaged"
         );
+        // Expiry leaves the cuts that share a span with its horizon, although their bases are gone.
+        let has_expired = |nth: usize| {
+            nth + 1 < all.len() && all[nth].1.iter().any(|it| it.first_span() < names[0].round.span)
+        };
         let is_own = |first: &Cut| first.is_of(restored.epoch, history);
         let Some(own) = first_witness(&lasts, &restored, history) else { return Ok(None) };
         let given_up = given_up(&lasts);
-        let stretches = (own..all.len()).rev().filter(|nth| !given_up[*nth]).map(|nth| {
+        let witnesses = (own..all.len()).rev().filter(|nth| !given_up[*nth] && !has_expired(*nth));
+        let stretches = witnesses.map(|nth| {
             let (first, ends) = &all[nth];
             let is_no_restore = |next: &&Cut| next.kept.is_none_or(|it| Some(it) == ends[0].kept);
             Stretch {
                 start: (!is_own(first)).then(|| first.frontier.clone()),
+                began_ms: first.name.time_ms,
                 ends: ends.clone(),
                 was_left: lasts.get(nth + 1).is_some_and(is_no_restore),
             }
@@ -160,13 +168,34 @@ impl Sequel {
         Ok(())
     }
 
-    /// Returns whether the archive ever had each witness's moment of every partition.
-    pub async fn amend(&self, amender: Amender<'_>) -> Result<bool> {
+    /// The restored partitions of which some stretch has no witness, although it lasted for longer
+    /// than the archive may lag. Every node sees the same.
+    pub fn gaps(&self) -> BTreeSet<PartitionId> {
+        let (old, mut gaps) = (&self.restored.map, BTreeSet::new());
+        for Stretch { start, began_ms, ends, .. } in &self.stretches {
+            let Cut { name, frontier: end, .. } = &ends[0];
+            if Duration::from_millis(name.time_ms.abs_diff(*began_ms)) <= PROMISED_LAG
+                || ends.iter().any(|it| it.name.is_whole)
+            {
+                continue;
+            }
+            let moment = Moment::of(self.objects.clone(), ends[0].clone());
+            gaps.extend(old.partition_ids().filter(|of| {
+                let parts =
+                    || end.map.partition_ids().filter(|id| old.shares_owners(*of, &end.map, *id));
+                let is_news = |id| commit_of(end, id) > commit_of(&self.restored, *of);
+                !parts().all(|id| moment.has(id)) && (start.is_some() || parts().any(is_news))
+            }));
+        }
+        gaps
+    }
+
+    pub async fn amend(&self, amender: Amender<'_>) -> Result<()> {
         let (old, held) = (&self.restored.map, amender.held);
         // A history that was left repeats its takedowns only where a later one lacks some of the moment.
         let mut lossy = BTreeSet::from_iter(held.keys().copied().filter(|_| self.shows_loss()));
-        let (mut continued, mut is_whole) = (BTreeSet::new(), true);
-        for (age, Stretch { start, ends, was_left }) in self.stretches.iter().enumerate() {
+        let mut continued = BTreeSet::new();
+        for (age, Stretch { start, ends, was_left, .. }) in self.stretches.iter().enumerate() {
             let mut left = Vec::from_iter(held.keys().copied());
             for cut in ends {
                 let (moment, new) = (Moment::of(self.objects.clone(), cut.clone()), &cut.frontier);
@@ -209,9 +238,8 @@ impl Sequel {
                     }
                 }
             }
-            is_whole &= left.is_empty();
         }
-        Ok(is_whole)
+        Ok(())
     }
 
     /// Whether a later history began without some commit of the moment. Every node sees the same.

@@ -31,7 +31,7 @@ use halyard_cluster::{
     Cluster,
     outlet::{Acting, Decision, GetActing},
 };
-use halyard_model::ClusterMap;
+use halyard_model::{ClusterMap, Placement};
 use halyard_protocol::Declined;
 use halyard_replica::{GroupId, Host};
 use halyard_wire::{Message, Network};
@@ -318,6 +318,10 @@ impl Warden {
         self.host.source(GroupId::LOG)?.leads_in()
     }
 
+    pub(crate) fn stand_aside(&self, stands_aside: bool) {
+        self.host.stand_aside(GroupId::LOG, stands_aside);
+    }
+
     pub(crate) fn run(&self) -> Run {
         let (run, at) = self.state.lock().run;
         Run { age: run.age + at.elapsed(), ..run }
@@ -406,6 +410,13 @@ impl Warden {
         let (term, cluster) =
             self.log_term().zip(self.cluster.get()).context("this node does not lead the log")?;
         let (map, own, mut heard) = (cluster.map(), self.own_share(), Vec::new());
+        // The map names a change before the log makes it, which waits while it would cost the majority.
+        let own_replica = self.host.statuses().into_iter().find(|it| it.group == GroupId::LOG);
+        let voters = own_replica.filter(|_| map.log.moving).map(|it| Placement::on(it.voters));
+        let has_majority = |heard: &[String]| {
+            let was_heard = |name: &str| heard.iter().any(|it| it == name);
+            voters.iter().chain([&map.log]).any(|it| it.has_majority(was_heard))
+        };
         let nodes = map.log.holders().filter_map(|name| map.nodes.get_key_value(name));
         let mut calls = FuturesUnordered::new();
         for (name, node) in nodes {
@@ -419,11 +430,11 @@ impl Warden {
             let Ok(Some(theirs)) = reply else { continue };
             self.take_in(theirs).await;
             heard.push(name);
-            if self.state.lock().shared_in == Some(term) && has_majority(&map, &heard) {
+            if self.state.lock().shared_in == Some(term) && has_majority(&heard) {
                 break;
             }
         }
-        ensure!(has_majority(&map, &heard), "too few of the log's nodes answer");
+        ensure!(has_majority(&heard), "too few of the log's nodes answer");
         if self.state.lock().record.is_none() {
             let standing = match stores::was_any_a_rehearsals(cluster).await {
                 true => Standing::Rehearsal,
@@ -470,8 +481,4 @@ impl Warden {
             drop(spawn_blocking(write).await);
         }
     }
-}
-
-fn has_majority(map: &ClusterMap, heard: &[String]) -> bool {
-    map.log.has_majority(|name| heard.iter().any(|it| it == name))
 }

@@ -3,7 +3,10 @@
 //! The Raft log is the archive's only buffer. So a commit costs nothing more, a restart loses
 //! nothing, and any replica can carry on where another stopped.
 
-use std::{io, sync::Arc};
+use std::{
+    io,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, storage::RaftLogStorage};
@@ -34,6 +37,11 @@ pub struct Source(Arc<Replica>);
 impl Host {
     pub fn source(&self, group: GroupId) -> Option<Source> {
         self.0.get(group).filter(|replica| replica.is_ready()).map(Source)
+    }
+
+    /// Such a replica hands the lead over, and is not handed it. It can still be elected.
+    pub fn stand_aside(&self, group: GroupId, stands_aside: bool) {
+        self.0.get(group).inspect(|it| it.stands_aside.store(stands_aside, SeqCst));
     }
 
     /// From now on each partition keeps its entries from its bookmark on, or all if it has none,

@@ -134,6 +134,8 @@ pub struct Replica {
     /// It was outvoted, and has set its rows aside.
     pub spent: CancellationToken,
     pub may_found: AtomicBool,
+    /// See [`Host::stand_aside`](crate::Host::stand_aside).
+    pub stands_aside: AtomicBool,
     /// It has heard its peers, and none holds the log's last commit.
     pub has_found_loss: AtomicBool,
     /// See [`Machine::may_use_reserve`].
@@ -196,6 +198,7 @@ impl Replica {
             custodies: Mutex::default(),
             spent: CancellationToken::new(),
             may_found: AtomicBool::new(!M::NEEDS_LEAVE_TO_FOUND),
+            stands_aside: AtomicBool::new(false),
             has_found_loss: AtomicBool::new(false),
             may_use_reserve: |proposal| unpack(proposal).is_ok_and(|it| M::may_use_reserve(&it)),
             find_mark: |rows, unapplied, number| {
@@ -245,7 +248,10 @@ impl Replica {
     }
 
     pub fn can_lead(&self) -> bool {
-        self.is_ready() && !self.disk.is_full() && !self.closing.is_cancelled()
+        self.is_ready()
+            && !self.disk.is_full()
+            && !self.closing.is_cancelled()
+            && !self.stands_aside.load(SeqCst)
     }
 
     /// For a leader: whether its own disk, and those of a majority, take new writes.

@@ -144,10 +144,10 @@ impl<'a> Planner<'a> {
             let placement @ Placement { replicas, moving, .. } = &self.groups[group];
             let lost = replicas.iter().position(|name| (self.facts.is_lost)(name));
             let lost = lost.or(self.facts.stranded(placement, led));
-            let unwanted = replicas.iter().position(|name| {
-                let node = &self.facts.nodes[name];
-                node.draining || !node.roles.contains(&self.facts.role)
-            });
+            let node = |slot: usize| &self.facts.nodes[&replicas[slot]];
+            let unwanted = (0..replicas.len())
+                .filter(|&it| node(it).draining || !node(it).roles.contains(&self.facts.role))
+                .min_by_key(|&it| node(it).live);
             // A large log shrinks once there are too few nodes for it, or too few in some zone.
             let is_large = replicas.len() > copies;
             let may_thin = is_large && has_zones_to_spare && self.is_steady(group);
@@ -159,8 +159,13 @@ impl<'a> Planner<'a> {
                 false if is_wanting && self.moves < move_limit => lost.or(unwanted),
                 _ => continue,
             };
+            // The group would never make a change that leaves it without a majority.
+            let can_spare = |slot| {
+                let live = (0..replicas.len()).filter(|&it| it != slot && node(it).live).count();
+                !node(slot).live || 2 * live >= replicas.len()
+            };
             let shift = match slot {
-                Some(_) if is_large => Some(Shift { group, slot, to: None }),
+                Some(it) if is_large && can_spare(it) => Some(Shift { group, slot, to: None }),
                 _ => self.layout.best_shift(group, slot).or_else(|| self.hand_over(group, slot?)),
             };
             if let Some(shift) = shift {

@@ -81,14 +81,9 @@ pub async fn amend(
             Ok(())
         };
         let scratch = &|| empty_disk(SCRATCH_FOLDER);
-        let is_whole = sequel.amend(Amender { held: &mut all, scratch, amend, report }).await;
+        let amended = sequel.amend(Amender { held: &mut all, scratch, amend, report }).await;
         remove(&folder(SCRATCH_FOLDER))?;
-        if !is_whole.context(UNREADABLE)? {
-            println!(
-                "Some later logouts and takedowns may be undone, since the cluster stopped before \
-                 the archive had a restore point with every partition."
-            );
-        }
+        amended.context(UNREADABLE)?;
         for id in &held {
             halyard_bridge_queues::spread(&all[&registry], &bridges.borrow(), log.epoch, &all[id])?;
         }

@@ -15,6 +15,9 @@ pub struct Purpose {
     /// Also undo the later logouts, passwords, new accounts and takedowns that the archive knows of
     #[arg(long)]
     pub exactly: bool,
+    /// Go on although the archive lacks some partitions' later logouts, and keep the others'
+    #[arg(long, conflicts_with = "exactly")]
+    pub accept_lost_logouts: bool,
 }
 
 impl Purpose {

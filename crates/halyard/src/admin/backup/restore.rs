@@ -216,6 +216,13 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     }
     let sequel =
         if purpose.exactly { None } else { source.sequel(configs[0]).await.context(UNREADABLE)? };
+    let gaps = sequel.iter().flat_map(Sequel::gaps).map(|id| format!("partition-{id}")).join(", ");
+    ensure!(
+        gaps.is_empty() || purpose.accept_lost_logouts,
+        "the cluster ran on while the archive had no copy of {gaps}, so the restore would undo the \
+         logouts, changes of password and takedowns that were made there. If the old disks are gone, \
+         add --accept-lost-logouts on every node, which keeps all others, and then repeat those"
+    );
     match (sequel.as_ref().and_then(Sequel::time_ms), source) {
         (Some(time_ms), _) => println!(
             "The archive knows the logouts, changes of password and takedowns up to {}.",
@@ -265,6 +272,12 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
          name may belong to a lost account. First give those accounts back with `halyard admin \
          accounts create --lost`."
     );
+    if source.format() < Format::NEWEST && configs[0].archive.is_some() {
+        println!(
+            "To go back to the earlier release after a finalize, start this release first, and wait \
+             until the status is in order. The earlier one cannot go on with the archive before that."
+        );
+    }
     if standing == Standing::Rehearsal {
         println!(
             "It starts as a rehearsal, which reaches no other server and writes no archive. To \
