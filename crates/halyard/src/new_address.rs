@@ -2,16 +2,21 @@
 //!
 //! A node that has moved and a copy that is being tried out have the same folder, and may have the
 //! same plan. The one must join the running cluster and the other must not, so neither is guessed.
+//! The same note has the folder's [`Kin`], by which a rehearsal's nodes and the server's refuse each other.
 
-use std::{collections::BTreeSet, fs, io, os::unix::fs::PermissionsExt, path::PathBuf};
+use std::{collections::BTreeSet, fs, io, path::PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use halyard_archive::standing::last_log_addresses;
 use halyard_log::Origin;
-use halyard_model::ClusterMap;
+use halyard_model::{ClusterMap, Epoch};
+use halyard_wire::Kin;
 use serde::{Deserialize, Serialize};
 
-use crate::{admin::Inspect, config::Config};
+use crate::{
+    admin::Inspect,
+    config::{Config, secrets},
+};
 
 const FILE: &str = "address";
 
@@ -66,8 +71,19 @@ impl Addresses {
 pub struct Note {
     /// Releases before format 7 noted none.
     last: Option<Addresses>,
-    /// The operator's word, with the address that it is for. It lasts until the node has joined.
+    /// The operator's word, with the address that it is for. It lasts until the node has joined,
+    /// and that of a move until the cluster acts as the server.
     told: Option<(String, Purpose)>,
+    /// Releases before format 8 noted none.
+    kin: Option<Kin>,
+}
+
+/// Each folder of a restore or a copy gets it by itself, so it follows from what they share.
+fn new_kin(config: &Config, restored: Option<Epoch>, is_rehearsal: bool) -> Kin {
+    let shared = serde_json::json!([restored, config.log_addresses()]).to_string();
+    let hash = blake3::hash(shared.as_bytes());
+    let id = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+    Kin { id, is_rehearsal }
 }
 
 impl Note {
@@ -79,10 +95,41 @@ impl Note {
         }
     }
 
-    /// For a node that runs at its planned address. One with a full disk must go on.
-    pub fn settle(&mut self, config: &Config) {
-        let settled = Self { last: Some(Addresses::planned(config)), told: None };
-        if std::mem::replace(self, settled) != *self
+    pub fn write_for_restore(config: &Config, restored: Epoch, is_rehearsal: bool) -> Result<()> {
+        let kin = Some(new_kin(config, Some(restored), is_rehearsal));
+        Self { kin, ..Self::default() }.write(config)
+    }
+
+    pub fn kin(&self, config: &Config) -> Option<Kin> {
+        match self.word(config) {
+            Some(Purpose::Rehearsal) => Some(new_kin(config, None, true)),
+            _ => self.kin,
+        }
+    }
+
+    fn word(&self, config: &Config) -> Option<Purpose> {
+        let (address, purpose) = self.told.as_ref()?;
+        (*address == config.node.address.to_string()).then_some(*purpose)
+    }
+
+    /// For a node that runs at its planned address.
+    pub fn settle(&mut self, config: &Config, kin: Option<Kin>) {
+        // Without it, moved files that start again would be taken for a mere copy.
+        let told = self.told.clone().filter(|_| self.word(config) == Some(Purpose::Move));
+        self.replace(config, Self { last: Some(Addresses::planned(config)), told, kin });
+    }
+
+    pub fn awaits_the_server(&self) -> bool {
+        self.told.is_some()
+    }
+
+    pub fn settle_as_server(&mut self, config: &Config, kin: Option<Kin>) {
+        self.replace(config, Self { last: self.last.clone(), told: None, kin });
+    }
+
+    /// A node with a full disk must go on.
+    fn replace(&mut self, config: &Config, new: Self) {
+        if std::mem::replace(self, new) != *self
             && let Err(error) = self.write(config)
         {
             tracing::warn!("cannot write the file `{FILE}`: {error:#}");
@@ -101,7 +148,7 @@ impl Note {
 
     /// Whether only the cluster's map can say where the folder ran.
     pub fn needs_map(&self) -> bool {
-        *self == Self::default()
+        self.last.is_none() && self.told.is_none()
     }
 
     /// A store of an earlier release noted no address that its plan could have been compared with.
@@ -148,7 +195,7 @@ impl Note {
 
     async fn check(&self, config: &Config, is_copy: bool) -> Result<Option<Purpose>> {
         let (name, now) = (&config.node.name, Addresses::planned(config));
-        let told = self.told.as_ref().filter(|(address, _)| *address == now.own).map(|it| it.1);
+        let told = self.word(config);
         let Some(last) = self.last.as_ref().filter(|last| last.own != now.own) else {
             return Ok(told);
         };
@@ -169,11 +216,7 @@ impl Note {
 
     fn write(&self, config: &Config) -> Result<()> {
         // Another user may have written the old one, and may have to read this one.
-        let draft = path(config).with_extension("new");
-        fs::write(&draft, serde_json::to_vec(self)?)
-            .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
-            .and_then(|()| fs::rename(draft, path(config)))
-            .with_context(|| format!("cannot write in {}", config.node.data_dir.display()))
+        secrets::write_public(&path(config), &serde_json::to_string(self)?)
     }
 }
 

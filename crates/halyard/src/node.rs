@@ -104,6 +104,7 @@ impl Node {
         crate::clocks::serve(&network);
         stores::serve(&network, &config.node.data_dir);
         let (address, purpose) = admit(&config, disk.as_ref()).await?;
+        network.terms().set_kin(address.kin(&config));
         let origin = Origin::of(&config.node.data_dir);
         // A node that has moved stands for its original, also if its files were copied.
         let is_copy = origin.is_copy() && purpose != Some(Purpose::Move);
@@ -191,9 +192,7 @@ impl Node {
         entry.client_url = node.client_url();
         let joining = Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry);
         let cluster = twins::join(config, network, address, joining).await?;
-        if node.keeps_data() {
-            address.settle(config);
-        }
+        twins::follow_standing(config, &cluster, address.clone());
         upgrades::follow_map(&cluster)?;
         log.iter().for_each(|log| log.keep_rosters(&cluster));
         self.monitor.watch_cluster(cluster.clone());
@@ -431,7 +430,7 @@ async fn admit(config: &Config, disk: Option<&Disk>) -> Result<(Note, Option<Pur
     let Some(disk) = disk else { return Ok((Note::default(), None)) };
     let mut note = Note::read(config)?;
     if disk.groups()?.is_empty() && disk.partitions()?.is_empty() {
-        note.settle(config);
+        note.settle(config, note.kin(config));
     }
     let purpose = note.admit(config).await?;
     Ok((note, purpose))

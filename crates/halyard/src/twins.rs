@@ -5,16 +5,17 @@ use std::{collections::BTreeSet, pin::pin, time::Duration};
 use anyhow::{Result, bail};
 use futures::{StreamExt, future::select_ok, stream::FuturesUnordered};
 use halyard_archive::standing::{Warden, ask_for_shunned};
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, outlet::Acting};
 use halyard_log::recovery::Peek;
 use halyard_model::Role;
-use halyard_wire::Network;
-use tokio::time::sleep;
+use halyard_wire::{Kin, Network};
+use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{config::Config, new_address::Note};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+const FOLLOW_EVERY: Duration = Duration::from_secs(2);
 
 /// For a log node whose replica has just been opened.
 pub async fn recall(
@@ -54,6 +55,7 @@ pub async fn join(
         return Ok(joining.await);
     }
     let (asking, logs) = (config.network("a starting node")?, config.log_addresses());
+    asking.terms().set_kin(network.terms().kin());
     let (ask, mut joining) = (|| ask_for_shunned(&asking, &logs, network), pin!(joining));
     while config.node.keeps_data() && (note.needs_map() || note.is_unchecked_rehearsal()) {
         match select_ok(logs.iter().map(|log| Box::pin(asking.call(log, Peek)))).await {
@@ -83,6 +85,42 @@ pub async fn join(
         }
     });
     Ok(cluster)
+}
+
+/// For a node that has joined. Its folder keeps the kin that it learns, which ceases to be a rehearsal's
+/// once the cluster acts as the server.
+pub fn follow_standing(config: &Config, cluster: &Cluster, mut note: Note) {
+    let (config, cluster, network) = (config.clone(), cluster.clone(), cluster.network());
+    if config.node.keeps_data() {
+        note.settle(&config, network.terms().kin());
+    }
+    if network.terms().kin().is_some_and(|kin| !kin.is_rehearsal) && !note.awaits_the_server() {
+        return;
+    }
+    network.spawn(async move {
+        let terms = cluster.network().terms();
+        loop {
+            let acting = cluster.acting_through_relays().await;
+            let is_server = acting.is_ok_and(|acting| acting == Acting::AsServer);
+            if is_server {
+                terms.set_kin(Some(Kin { is_rehearsal: false, ..terms.kin().unwrap_or_default() }));
+            }
+            let (config, kin) = (config.clone(), terms.kin());
+            let noting = spawn_blocking(move || {
+                match is_server {
+                    _ if !config.node.keeps_data() => {}
+                    true => note.settle_as_server(&config, kin),
+                    false => note.settle(&config, kin),
+                }
+                note
+            });
+            match noting.await {
+                Ok(noted) if !is_server => note = noted,
+                _ => return,
+            }
+            sleep(FOLLOW_EVERY).await;
+        }
+    });
 }
 
 /// Over connections of its own, so that nothing of the other cluster's reaches this node.

@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     WireError,
+    kin::{Kin, Side, may_talk},
     tls::{Key, SecretId},
 };
 
@@ -29,6 +30,7 @@ pub struct Terms {
 struct State {
     /// The newest first.
     keys: Vec<Arc<Key>>,
+    kin: Option<Kin>,
     note_format: Option<NoteFormat>,
     connections: Vec<Kept>,
 }
@@ -53,7 +55,8 @@ impl Lapse {
 impl Terms {
     pub fn new(secret: &[u8; 32]) -> Self {
         let keys = vec![Arc::new(Key::new(secret))];
-        let state = Mutex::new(State { keys, note_format: None, connections: Vec::new() });
+        let state =
+            Mutex::new(State { keys, kin: None, note_format: None, connections: Vec::new() });
         Self { state, format: watch::Sender::new(None) }
     }
 
@@ -68,6 +71,28 @@ impl Terms {
         let state = &mut *self.state.lock();
         state.keys = keys;
         state.connections.retain(|kept| state.keys.iter().any(|key| key.id == kept.secret));
+    }
+
+    pub fn kin(&self) -> Option<Kin> {
+        self.state.lock().kin
+    }
+
+    /// For the connections that are made from now on.
+    pub fn set_kin(&self, kin: Option<Kin>) {
+        self.state.lock().kin = kin;
+    }
+
+    pub(crate) fn meet(&self, theirs: Option<Kin>, side: Side) -> io::Result<()> {
+        let own = &mut self.state.lock().kin;
+        let is_welcome = match side {
+            Side::Caller => {
+                *own = own.or(theirs);
+                may_talk(*own, theirs)
+            }
+            Side::Callee => may_talk(theirs, *own),
+        };
+        let why = "the peer is of another cluster, and one of the two is a rehearsal";
+        if is_welcome { Ok(()) } else { Err(io::Error::other(why)) }
     }
 
     /// The cluster's format, as far as this node knows. It may send and store nothing of a later one.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
 
-use crate::{Terms, frame::BUFFER_BYTES, greeting::agree_on_format, terms::Lapse};
+use crate::{Terms, frame::BUFFER_BYTES, greeting::agree_on_format, kin::Side, terms::Lapse};
 
 const CERTIFIED_NAME: &str = "node.halyard.invalid";
 /// The DER that makes a 32-byte Ed25519 seed a PKCS#8 key (RFC 8410, section 7).
@@ -109,7 +109,7 @@ pub async fn connect(
             connected => break (connected?, key.id),
         }
     };
-    let format = agree_on_format(&mut stream, terms).await?;
+    let format = agree_on_format(&mut stream, terms, Side::Caller).await?;
     Ok((stream, terms.keep(secret, format)))
 }
 
@@ -122,7 +122,7 @@ pub async fn accept(
     let (keys, named) = (terms.keys(), begun.client_hello().alpn().and_then(|mut it| it.next()));
     let key = keys.iter().find(|key| named == Some(&key.id.0)).unwrap_or(&keys[0]);
     let mut stream = begun.into_stream(key.server.clone()).await.map_err(explain)?;
-    let format = agree_on_format(&mut stream, terms).await?;
+    let format = agree_on_format(&mut stream, terms, Side::Callee).await?;
     Ok((stream, terms.keep(key.id, format)))
 }
 

@@ -22,7 +22,7 @@ use ruma::OwnedUserId;
 use tokio::{sync::OnceCell, time::timeout};
 
 use super::calls::{Inspect, Inspected};
-use crate::config::Config;
+use crate::{config::Config, new_address::Note};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -81,8 +81,11 @@ impl Remote {
 
     pub fn new(config: Config) -> Result<Self> {
         halyard_http::sign_on::lasting_seal(&config.cluster_key()?.founding);
+        let network = config.network("operator")?;
+        // The folder may be on another machine, or closed to this user.
+        network.terms().set_kin(Note::read(&config).ok().and_then(|note| note.kin(&config)));
         Ok(Self {
-            network: config.network("operator")?,
+            network,
             config,
             patience: CALL_TIMEOUT,
             is_confined: OnceCell::new(),

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
-    os::unix::fs::{MetadataExt, fchown},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::Path,
 };
 
@@ -67,6 +67,11 @@ pub fn create_if_missing(path: &Path) -> Result<()> {
 /// Replaces the file atomically and durably. Only its owner can read it.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
     write(path, text, |_| Ok(()))
+}
+
+/// The same, but every user may read it.
+pub fn write_public(path: &Path, text: &str) -> Result<()> {
+    write(path, text, |file| file.set_permissions(PermissionsExt::from_mode(0o644)))
 }
 
 /// The same, but the file keeps its owner and mode, so that its node can still read it.

@@ -31,6 +31,7 @@ use super::{
 };
 use crate::{
     config::{Config, plan::Plan, secrets},
+    new_address::Note,
     node::open_disk,
 };
 
@@ -245,6 +246,7 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
             let disk = open_disk(config)?;
             disk.raise_format(map.format())?;
             disk.supersede(generation)?;
+            Note::write_for_restore(config, log.epoch, standing == Standing::Rehearsal)?;
             if config.node.has(halyard_model::Role::Log) {
                 note_restore(&config.node.data_dir, config.site(), standing, generation, kept)?;
             }
