@@ -60,12 +60,14 @@ impl Folder {
         Self { origin, is_copy }
     }
 
-    /// Takes a copy for the original, once the log has judged the start and the folder has caught up.
-    /// Then keeps it unlike the copies that are made while the node runs.
+    /// Takes a copy for the original, once the log has judged the start, every partition has proven the
+    /// log, and the folder has caught up. Then keeps it unlike the copies that are made while the node runs.
     pub async fn keep_original(self, host: Host, cluster: Cluster) {
         let began_empty = self.origin.began_empty();
         let is_whole = |log: &Frontier| {
-            (has_caught_up(&host) && log.reign_kind == ReignKind::Ordinary)
+            (has_caught_up(&host)
+                && log.reign_kind == ReignKind::Ordinary
+                && log.unproven.is_empty())
                 || (began_empty && is_unused(log))
         };
         if *self.is_copy.borrow() {

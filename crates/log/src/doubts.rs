@@ -99,6 +99,7 @@ async fn inquire(
             Ok(Err(_)) => None,
             Err(_elapsed) => Some(inquiry.hear(Audited::new(), Instant::now())),
         };
+        let standing = standing.filter(|it| *it != Standing::Cleared || !hears_late());
         let may_order = matches!(standing, Some(Standing::Cleared | Standing::Presumed));
         // Either may begin an ordinary reign.
         if let Some(leader) = &leader
@@ -126,6 +127,11 @@ async fn inquire(
         }
         sleep((since.elapsed() / 16).clamp(PAUSES.0, PAUSES.1)).await;
     }
+}
+
+fn hears_late() -> bool {
+    fail::fail_point!("doubts.late", |_| true);
+    false
 }
 
 /// A replica that takes no part in the log leaves that to those which do.

@@ -164,6 +164,7 @@ impl Leader {
         let log = self.frontier();
         if ended.is_none_or(|ended| !log.replaced.contains(&ended)) {
             *self.suspended.lock() = Some(log.epoch);
+            self.proofs.lock().note_forcing(log.epoch);
         }
     }
 

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 
 use halyard_cluster::admin::{Audited, Testimony};
-use halyard_model::{CommitNo, CommitRecord, Frontier, PartitionId};
+use halyard_model::{CommitNo, CommitRecord, Epoch, Frontier, PartitionId};
 
 #[derive(Default)]
 pub struct Proofs {
@@ -18,6 +18,8 @@ pub struct Proofs {
     awaited: BTreeMap<PartitionId, CommitNo>,
     is_closed: bool,
     has_operators_word: bool,
+    /// An epoch that an operator began to end while this node ran.
+    ended: Option<Epoch>,
 }
 
 impl Proofs {
@@ -35,6 +37,10 @@ impl Proofs {
     /// from now on needs none.
     pub fn close(&mut self) {
         *self = Self { is_closed: true, ..Self::default() };
+    }
+
+    pub fn note_forcing(&mut self, ended: Epoch) {
+        self.ended = Some(ended);
     }
 
     pub fn take_operators_word(&mut self) {
@@ -57,7 +63,17 @@ impl Proofs {
 
     pub fn is_proven(&self, partition: PartitionId, log: &Frontier) -> bool {
         let awaited = self.awaited.get(&partition);
-        self.is_closed || awaited.is_some_and(|awaited| *awaited <= ordered(partition, log))
+        self.is_closed
+            || awaited.is_some_and(|awaited| *awaited <= ordered(partition, log))
+            || self.has_committed_since_forcing(partition, log)
+    }
+
+    /// Nothing is lost of an epoch that began while this node ran. So a child that is born in it needs no
+    /// leader, which it could not elect beside a dead store.
+    fn has_committed_since_forcing(&self, partition: PartitionId, log: &Frontier) -> bool {
+        let last = log.partitions.get(usize::from(partition.0)).and_then(|it| it.unrecorded.last());
+        self.ended.is_some_and(|ended| log.replaced.contains(&ended))
+            && last.is_some_and(|(_, position)| *position > log.inherited)
     }
 
     /// Whether the log lacks a commit of some partition that has been heard.
@@ -80,7 +96,7 @@ fn ordered(partition: PartitionId, log: &Frontier) -> CommitNo {
 mod tests {
     use std::sync::Arc;
 
-    use halyard_model::ClusterMap;
+    use halyard_model::{ClusterMap, Ordered, Position};
 
     use super::*;
 
@@ -95,5 +111,26 @@ mod tests {
         assert_eq!(proven(&proofs), [true, false]);
         proofs.close();
         assert_eq!(proven(&proofs), [true, true]);
+    }
+
+    #[test]
+    fn what_has_committed_in_an_epoch_that_began_while_this_node_ran_is_proven() {
+        let at = |position| {
+            Arc::new(Ordered {
+                unrecorded: vec![(CommitNo(1), Position(position))],
+                ..Ordered::default()
+            })
+        };
+        let log = Frontier {
+            partitions: vec![at(5), at(6)],
+            inherited: Position(5),
+            replaced: [Epoch(1)].into(),
+            ..Frontier::new(Epoch(2), Arc::default())
+        };
+        for (ended, proven) in [(Epoch(1), [false, true]), (Epoch(2), [false, false])] {
+            let mut proofs = Proofs::default();
+            proofs.note_forcing(ended);
+            assert_eq!([0, 1].map(|id| proofs.is_proven(PartitionId(id), &log)), proven);
+        }
     }
 }

@@ -192,7 +192,12 @@ impl Keeper {
             return self.leader.propose(leadership, Entry::Seal(epoch)).await.map(drop);
         }
         let before = self.map();
-        let map = self.plan(&before);
+        let mut map = self.plan(&before);
+        // A log on old disks has forgotten a finalize, for which the other nodes have marked theirs.
+        let marked = self.network.terms().format();
+        if marked > map.format() {
+            map.raise_format(marked);
+        }
         publish_metrics(&map);
         self.change(&before, map).await
     }

@@ -13,6 +13,8 @@
 //! 2. **A copy votes without [asking its peers](crate::recovery) only if it has nothing to forget.** A
 //!    replica that was ready when it applied the entry had no earlier life in which the new group ran.
 //!    So that group starts even while a node is dead.
+//! 3. **A copy passes into a new epoch with its parent,** if it was made in the generation with which
+//!    that does. It may have to wait for a grant, which only a replica of the log's epoch gets.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +27,7 @@ use parking_lot::Mutex;
 use super::{Applied, Rows, SEED_KEY, Storage, log::entry_key};
 use crate::{
     disk::{Kind, RESERVED, Tree, View, blocking},
+    generation::Generation,
     host::Host,
     machine::Batch,
     replica::Phase,
@@ -38,11 +41,26 @@ pub struct Births {
     pub(super) opened: tokio::sync::Mutex<BTreeSet<GroupId>>,
     /// The forks that have not yet started, and whether each may do so without asking.
     newborn: Mutex<BTreeMap<GroupId, bool>>,
+    /// The parent of each fork, and the generation of the entry that made it.
+    parents: Mutex<BTreeMap<GroupId, (GroupId, Generation)>>,
 }
 
 impl Storage {
     fn has_entries(&self) -> io::Result<bool> {
         Ok(self.history()?.is_some_and(|it| it.last.is_some()))
+    }
+
+    /// Those that this replica has made in its present generation, and that are still in it.
+    pub(super) fn own_forks(&self) -> io::Result<Vec<GroupId>> {
+        let own = (self.group, Generation::of(self.term()));
+        let mut forks = Vec::new();
+        for (child, birth) in self.disk.births().parents.lock().clone() {
+            let vote = self.disk.raft_view().decoded::<Vote>(&Kind::Vote.key(child))?;
+            if birth == own && vote.is_some_and(|it| Generation::of(it.leader_id.term) == own.1) {
+                forks.push(child);
+            }
+        }
+        Ok(forks)
     }
 
     /// Whether it may start without asking, which it may only once.
@@ -168,6 +186,10 @@ impl Rows {
         }
         disk.forest().keep(&rows);
         disk.births().newborn.lock().insert(child, is_ready);
+        disk.births()
+            .parents
+            .lock()
+            .insert(child, (self.group, Generation::of(last.leader_id.term)));
         disk.write(batch).await?;
         fail::fail_point!("fork.listed");
         Ok(())

@@ -127,8 +127,11 @@ impl Storage {
     }
 
     pub async fn note_lineage(&self, lineage: &Lineage) -> io::Result<()> {
+        let _no_fork_meanwhile = self.disk.births().opened.lock().await;
         let mut batch = self.disk.batch();
-        batch.insert(self.disk.raft(), Kind::Lineage.key(self.group), encode(lineage));
+        for group in self.own_forks()?.into_iter().chain([self.group]) {
+            batch.insert(self.disk.raft(), Kind::Lineage.key(group), encode(lineage));
+        }
         self.disk.write(batch).await
     }
 
