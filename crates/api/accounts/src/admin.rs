@@ -40,7 +40,7 @@ pub async fn create_account(
     let password_hash = Some(hash_password(password).await?);
     let create = CreateAccount { user: user.clone(), password_hash, login: None };
     if is_for_owner {
-        return halyard_bridges::create_for_owner(cluster, create).await;
+        return crate::create_person(cluster, NewAccount::ForOwner(create), default_rooms).await;
     }
     LostNames::among(cluster, vec![user.clone()]).await?.refuse(&user)?;
     crate::create_person(cluster, NewAccount::Own(create), default_rooms).await

@@ -186,10 +186,11 @@ pub async fn create_person(
     default_rooms: &[OwnedRoomOrAliasId],
 ) -> Result<()> {
     match account {
-        account if !default_rooms.is_empty() && cluster.format() >= CreateNewcomer::SINCE => {
+        account if !default_rooms.is_empty() && cluster.format() >= account.since() => {
             cluster.write(CreateNewcomer { account, rooms: default_rooms.into() }).await
         }
         NewAccount::Own(create) => cluster.write(create).await,
+        NewAccount::ForOwner(create) => halyard_bridges::create_for_owner(cluster, create).await,
         NewAccount::ForProvider(create) => cluster.write(create).await,
     }
 }

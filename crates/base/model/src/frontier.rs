@@ -191,6 +191,12 @@ impl Frontier {
         (is_inherited || self.admits(era, position)) && position >= self.last_sign_of_loss()
     }
 
+    /// Whether that position is of the epoch that this one replaced, and not beyond what it took over.
+    pub fn has_inherited(&self, era: Era, position: Position) -> bool {
+        let is_of = |epoch: &Epoch| (era.0 ^ epoch.0) >> u32::BITS == 0;
+        position <= self.inherited && self.replaced.last().is_some_and(is_of)
+    }
+
     fn before_precaution(&self) -> Option<Position> {
         self.map.added.get()?.last_sign_of_loss.get().copied()
     }

@@ -215,12 +215,15 @@ async fn compare(
     let mut ann = server.homeserver.login("ann").await.context("the old password")?;
     ann.access_token = kept.access_token;
     for (path, then) in kept.answers {
-        if kind.is_restored() && (path.contains("since=") || path.contains("from=")) {
+        if kind.is_restored() && path.contains("since=") {
             ensure_cut_off(&ann, &path).await?;
             continue;
         }
         let now = ann.call(Method::GET, &path, None).await?;
         let then = if kind.is_restored() { with_no_keys_left(then) } else { then };
+        // A restored server prints the same places as other tokens.
+        let is_page = kind.is_restored() && path.contains("from=");
+        let then = if is_page { serde_json::json!({ "chunk": then["chunk"] }) } else { then };
         let then = match is_first_release {
             true => with_state_at_start(then, path.contains("since=").then_some(&now)),
             false => then,
@@ -293,11 +296,7 @@ fn with_state_at_start(mut answer: Value, incremental: Option<&Value>) -> Value 
 
 async fn ensure_cut_off(ann: &Device, path: &str) -> Result<()> {
     let reply = ann.request(Method::GET, path, None).await?;
-    let is_told = match path.starts_with("/sync") {
-        true => reply.body["org.halyard.reset"] == true,
-        false => reply.status == 400,
-    };
-    ensure!(is_told, "GET {path} gives {}", reply.body);
+    ensure!(reply.body["org.halyard.reset"] == true, "GET {path} gives {}", reply.body);
     Ok(())
 }
 

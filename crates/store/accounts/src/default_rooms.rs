@@ -38,7 +38,7 @@ pub fn register(builder: &mut Builder) {
 }
 
 fn create(txn: &mut Txn, CreateNewcomer { account, rooms }: CreateNewcomer) -> Result<()> {
-    if txn.format() < CreateNewcomer::SINCE {
+    if txn.format() < account.since() {
         return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
     }
     let user = account.user().to_owned();
@@ -46,6 +46,7 @@ fn create(txn: &mut Txn, CreateNewcomer { account, rooms }: CreateNewcomer) -> R
     let is_new = !ACCOUNTS.contains(txn, &user);
     match account {
         NewAccount::Own(command) => accounts::create(txn, command)?,
+        NewAccount::ForOwner(command) => accounts::create_for_owner(txn, command)?,
         NewAccount::ForProvider(command) => sign_on::create_account(txn, command)?,
     }
     for room in rooms.into_iter().filter(|_| is_new) {

@@ -216,7 +216,7 @@ impl Tokens {
             let ([era, position, index, _], ..) = self.parse(PAGE, text)?;
             (Era(era), Cursor { position: Position(position), index: index.cast_signed() })
         };
-        if !frontier.admits(era, cursor.position) {
+        if !frontier.admits(era, cursor.position) && !frontier.has_inherited(era, cursor.position) {
             return Err(Error::invalid_param(
                 "The token is from before this server was restored or rolled back; sync for a new one",
             ));

@@ -11,13 +11,24 @@ use crate::{Owned, ordered, request, sign_on::CreateAccountFor};
 pub enum NewAccount {
     Own(CreateAccount),
     ForProvider(CreateAccountFor),
+    /// See [`CreateForOwner`](super::CreateForOwner).
+    ForOwner(CreateAccount),
 }
 
 impl NewAccount {
     pub fn user(&self) -> &UserId {
         let (Self::Own(CreateAccount { user, .. })
+        | Self::ForOwner(CreateAccount { user, .. })
         | Self::ForProvider(CreateAccountFor { user, .. })) = self;
         user
+    }
+
+    /// The format from which a [`CreateNewcomer`] may hold it.
+    pub fn since(&self) -> Format {
+        match self {
+            Self::Own(_) | Self::ForProvider(_) => Format(7),
+            Self::ForOwner(_) => Format(8),
+        }
     }
 }
 
@@ -30,10 +41,6 @@ pub struct CreateNewcomer {
 }
 request!(Command CreateNewcomer -> ());
 ordered!(Adds: CreateNewcomer);
-
-impl CreateNewcomer {
-    pub const SINCE: Format = Format(7);
-}
 
 impl Owned for CreateNewcomer {
     fn owner(&self) -> &str {
