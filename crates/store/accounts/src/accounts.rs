@@ -29,6 +29,9 @@ use crate::{
 };
 
 const PROFILE_KEY: &str = "profile";
+/// Orders logins after a deletion that also means devices which do not exist yet. One key serves for all
+/// of them, so that made-up names take no room.
+pub const ABSENT_DEVICES_KEY: &str = "absent devices";
 pub const PASSWORD_KEY: &str = "password";
 
 pub fn register(builder: &mut Builder) {
@@ -175,6 +178,7 @@ pub fn start_session(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
         return Err(Error::locked());
     }
     devices::in_order(txn, &login.session.device)?;
+    txn.check_order(&[ABSENT_DEVICES_KEY])?;
     let mut others = devices::all(txn, user);
     others.retain(|device| *device != login.session.device);
     devices::check_count(others.len() + 1)?;

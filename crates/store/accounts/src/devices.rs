@@ -8,7 +8,7 @@ use halyard_protocol::accounts::{
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
-    accounts::require_unchanged,
+    accounts::{ABSENT_DEVICES_KEY, require_unchanged},
     dehydrated, delayed, device_keys, discarded_keys, inbox,
     last_uses::LAST_USES,
     passes::DEVICES_BY_SHARD,
@@ -150,6 +150,9 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
             Devices::AllBut(kept) => device != kept,
         });
     let is_of_all = !matches!(which, Devices::These(_));
+    if !matches!(&which, Devices::These(named) if named.len() == devices.len()) {
+        txn.in_order(&[ABSENT_DEVICES_KEY])?;
+    }
     // A restore tells by these rows that devices were ended which only it has.
     if !devices.is_empty() || is_of_all {
         list(txn, user, kept);

@@ -3,7 +3,8 @@
 use halyard_protocol::{
     Command, Disorder,
     accounts::{
-        CreateRegistrationToken, DeleteRegistrationToken, Devices, RegistrationToken, SetPassword,
+        CreateRegistrationToken, DeleteDevices, DeleteRegistrationToken, Devices,
+        RegistrationToken, SetPassword,
     },
     sign_on::{ExternalId, Link},
 };
@@ -23,6 +24,18 @@ fn password(hash: &str) -> SetPassword {
 #[test]
 fn a_late_reset_does_not_replace_a_later_password() {
     assert!(is_overtaken(password("temporary"), password("own")));
+}
+
+#[test]
+fn a_late_login_does_not_make_a_device_that_has_been_deleted() {
+    let late = || StartSession { user: ann(), checked: checked(), login: login("NEW", 0) };
+    let delete = |devices| DeleteDevices { user: ann(), checked: None, devices };
+    assert!(is_overtaken(late(), delete(Devices::These(vec!["NEW".into()]))));
+    assert!(is_overtaken(late(), delete(Devices::All)));
+
+    let mut store = with_devices(&["OTHER"]);
+    store.write_as_of(1, delete(Devices::These(vec!["OTHER".into()]))).unwrap();
+    assert_eq!(store.write_as_of(0, late()), Ok(()), "an ordinary logout holds up no login");
 }
 
 #[test]
