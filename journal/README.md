@@ -92,6 +92,9 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
+| [Refused means not done](refused-means-not-done.md) | Each request counts its writes, and gets 503 if it is refused after one | Stands |
+| [Taking an account back](taking-an-account-back.md) | A new password that signs devices out also ends email addresses | Stands |
+| [Discarded keys are hidden by their commits](discarded-keys-are-hidden-by-their-commits.md) | A device's end hides its one-time keys at once, and a job deletes them | Stands |
 | [Resending a profile](resending-a-profile.md) | After an undone kick or a loss, its stamp and date decide | Stands |
 | [When a device was last seen](when-a-device-was-last-seen.md) | Workers remember, and tell the stores about twice a day | Stands |
 | [Deciding ahead of replication](deciding-ahead-of-replication.md) | A command is decided on top of pending ones | Stands |
@@ -165,6 +168,9 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
+| [The tips from before a rejoin](tips-from-before-a-rejoin.md) | They are never cited or resolved | Stands |
+| [An event's place decides nothing else](place-decides-nothing-else.md) | Where a late event is listed decides neither who reads it nor when it is purged | Stands |
+| [Asking whether a server knows of us](asking-whether-a-server-knows-of-us.md) | We ask for a leave template until it does, and then fetch its users' devices again | Stands |
 | [Resolution costs what differs](resolution-costs-what-differs.md) | Resolve only the keys and auth chains that differ | Stands. The next replaced the call to ruma |
 | [Agreeing with Synapse](agreeing-with-synapse.md) | Auth rules and a resolver of our own | Stands |
 | [Judging a branch in one commit](judging-a-branch-in-one-commit.md) | Soft failure inside a large batch | Stands. Its estimate is now [used only where it is exact](an-exact-estimate.md) |
@@ -195,6 +201,8 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
+| [Stored JSON stays text](stored-json-stays-text.md) | Stored JSON is read in parts and embedded as text, and never parsed whole | Stands |
+| [One budget of open files](one-budget-of-open-files.md) | The disk, clients and outgoing requests share one count of files | Stands |
 | [Refusing push rules beyond the quota](refusing-rules-beyond-the-quota.md) | An edit may not ask for more than the quota, or than before | Stands |
 | [A budget for request bodies](a-budget-for-request-bodies.md) | All large bodies share one budget | Stands |
 | [A budget for answers](a-budget-for-answers.md) | So do large answers | Stands |
@@ -299,6 +307,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Cluster](bugs/cluster/README.md) | Leaders, relays, overload and slow machines |
 | [Federation](bugs/federation/README.md) | Joins, invites, state and keys across servers |
 | [History](bugs/history/README.md) | Gaps, visibility and redactions |
+| [Limits](bugs/limits/README.md) | Memory, open files and quotas |
 | [Media](bugs/media/README.md) | Files and thumbnails |
 | [Move](bugs/move/README.md) | Coming from Synapse |
 | [Push](bugs/push/README.md) | Pushers and notifications |

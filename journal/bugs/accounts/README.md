@@ -78,3 +78,17 @@
 | [A login without a refresh token outlived a removal](a-login-without-a-token-outlived-a-removal.md) | Independent test of clients and connectors | Fixed |
 | [`accounts list` repeated accounts during a split](a-list-repeated-accounts-in-a-split.md) | Independent test of the operator's tools | Fixed |
 | [A bridge kept its logins for users that it had lost](a-narrowed-bridge-kept-its-logins.md) | Model-run reading of an earlier fix | Fixed |
+| [By default, a disabled person stayed logged in](a-disabled-person-stayed-logged-in.md) | Model-run test of accounts | Fixed |
+| [A secret that had been replaced still opened sessions](a-leaked-secret-kept-its-tokens.md) | Model-run test of accounts | Fixed |
+| [A login by email address had rules of its own](a-login-by-address-had-its-own-rules.md) | Model-run tests of accounts and of outside programs | Fixed |
+| [A repeated name in `m.direct` came back](a-repeated-name-in-direct-chats-comes-back.md) | Model-run test of the fixes for stored JSON | Fixed |
+| [A retried dehydration gave a key out twice](a-retried-dehydration-gave-a-key-out-twice.md) | Model-run test of accounts | Fixed |
+| [A spent reset link worked again on a copy of the data](a-spent-link-worked-on-a-copy.md) | Model-run test of the operator's tools | Fixed |
+| [A suspended user published text](a-suspended-user-published-text.md) | Model-run test of features | Fixed |
+| [An intruder's email address outlived a new password](an-intruders-address-outlived-a-new-password.md) | Model-run tests of accounts and of the operator's tools | Fixed |
+| [Half an emoji stopped a sync node](half-an-emoji-stops-a-sync-node.md) | Model-run test of odd and oversized input | Fixed |
+| [Half an emoji stopped an export](half-an-emoji-stops-an-export.md) | Model-run test of odd and oversized input | Fixed |
+| [One account on a dead partition failed a whole key query](one-dead-account-failed-a-key-query.md) | Model-run test of clients | Fixed |
+| [One transaction, or a few joins, filled the disk past every quota](one-request-outgrew-its-quota.md) | Model-run test of limits | Fixed |
+| [A bridge or an admin could speak as the server](somebody-spoke-as-the-server.md) | Model-run test of accounts | Fixed |
+| [Turning OAuth off stranded its sessions](turning-oauth-off-stranded-its-sessions.md) | Model-run test of a day with real clients | Fixed |

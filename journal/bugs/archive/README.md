@@ -55,3 +55,8 @@
 | [A chain of restores deletes a device](a-chain-of-restores-deletes-a-device.md) | Model-run test of the fixes to restores | [Fixed](../../one-rule-for-restores.md) |
 | [A nearer restore brought back a removed bridge](a-restore-brought-back-a-bridge.md) | Independent test of the last fixes | Fixed |
 | [A restore gives a narrowed bridge its users back](a-restore-widens-a-bridge.md) | Independent test of the last fixes | Fixed |
+| [A room that a restore had lost was taken to exist](a-lost-room-was-taken-to-exist.md) | Model-run tests of the operator's tools and of everyday use | Fixed |
+| [A restore to a nearer point threw members out](a-nearer-restore-threw-members-out.md) | Model-run test of the operator's tools | Fixed |
+| [A rehearsal's takeover undid later logouts](a-rehearsals-takeover-undid-logouts.md) | Model-run test of the operator's tools | Fixed |
+| [A restore left a dehydrated device without a key, or brought back an old one](a-restore-broke-dehydrated-devices.md) | Model-run tests of the operator's tools and of everyday use | Fixed |
+| [A restore overlooked what the archive knew](a-restore-overlooked-the-archive.md) | Model-run test of the operator's tools | Fixed |

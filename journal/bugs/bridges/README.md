@@ -25,3 +25,4 @@
 | [A new courier could overtake the old one](a-new-courier-overtakes-the-old.md) | Reading | Fixed |
 | [A restore sends a bridge events again under new ids](a-restore-repeats-events.md) | Reading | Open |
 | [A refused registration logged users out](a-refused-registration-logged-users-out.md) | Independent test of the operator's tools | Fixed |
+| [A proxy's JSON string swallowed a transaction](a-proxys-json-string-swallowed-a-transaction.md) | Model-run test of connectors | Fixed |

@@ -63,3 +63,7 @@
 | [A cluster that is over half busy loses a worker or a zone, or takes a large merge](faults-in-a-busy-cluster.md) | Simulator | Open for a silent zone |
 | [To-device messages passed those in a spool whose own partition had died](mail-passed-a-dead-spool.md) | Reading | Fixed |
 | [Bridges, new pushers, former members and upgraded workers needed an unrelated partition](bridges-pushers-and-old-rosters.md) | Model-run test of containment | Fixed, with a rest |
+| [A proxy's refusal signed an OAuth app out](a-proxys-refusal-signed-an-app-out.md) | Model-run test of outside programs | Fixed |
+| [HAProxy 2.6 passed no close on, so an abandoned write won](haproxy-2-6-passed-no-close-on.md) | Model-run test of recorded requests | Fixed |
+| [HAProxy cut requests that a stopping node would finish, and did not repeat some writes](haproxy-cut-or-dropped-what-it-could-finish.md) | Model-run tests of clients and of outside programs | Fixed |
+| [nginx repeated writes](nginx-repeated-writes.md) | Model-run test of clients behind the shipped proxies | Fixed |

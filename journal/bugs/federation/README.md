@@ -137,3 +137,9 @@
 | [A denied server's message was served empty too soon](a-denied-message-was-served-empty-too-soon.md) | Independent test of the last fixes | Fixed |
 | [A flood stepped over a small disk's reserve](a-flood-stepped-over-the-reserve.md) | Project's own tests, on an optimized build | Fixed |
 | [A sealed message kept our later events from Synapse](a-sealed-message-hid-our-join.md) | Random honest use | Fixed |
+| [A join or an invite that got 429 took effect](a-join-that-got-429-took-effect.md) | Model-run test of limits | Fixed |
+| [A redaction with a long number cut a room off](a-redaction-with-a-long-number-cuts-a-room-off.md) | Model-run test of odd and oversized input | Fixed |
+| [A rejoin threw other members out, on every server](a-rejoin-throws-other-members-out.md) | Model-run test among real peers | Fixed |
+| [A server that was down for a week got nothing more](a-server-that-was-given-up-got-nothing-more.md) | Model-run test of connectors | Fixed |
+| [A silent partition counted as "nothing is redacted"](a-silent-partition-counted-as-unredacted.md) | Model-run test of connectors | Fixed |
+| [Devices were missed while a Synapse took us to be out of the room](a-silent-synapse-hides-devices.md) | Model-run test among real peers | Fixed |

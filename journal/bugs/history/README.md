@@ -71,3 +71,19 @@
 | [A spent quota for fetching withheld messages that the server held](a-spent-quota-withheld-held-messages.md) | Model-run test of clients | Fixed |
 | [A purge ended while the room's aliases still resolved](a-purge-ends-before-its-aliases.md) | Model-run test of recorded requests | Fixed |
 | [A hole that a client had passed was filled in silence](a-hole-was-filled-in-silence.md) | Independent test of clients, as a lead from random use, which the test of the fixes to delivery then settled | Fixed, by [another rule](../../passing-holes.md) |
+| [A banned user read a message that was written after his ban](a-banned-user-read-a-later-message.md) | Model-run test of late history | Fixed |
+| [A redaction that filled a hole reached no device](a-late-redaction-reached-no-device.md) | Model-run test of late history | Fixed |
+| [A new message on an old branch was purged on arrival](a-new-message-was-purged-on-arrival.md) | Model-run test of late history | Fixed |
+| [A page that asked an author passed a new hole](a-page-passed-a-new-hole.md) | Model-run test of late history | Fixed |
+| [The random test of readers once found a message before its parent](a-random-test-ran-ahead-of-the-clock.md) | CI | Fixed |
+| [After a repeated join, older messages were synced as news](a-repeated-join-syncs-older-messages.md) | Model-run test among real peers | Fixed |
+| [A message that waited for a key was listed before its parent](a-review-listed-a-child-first.md) | Model-run test of late history | Fixed |
+| [A kicked user read a later message of a shallow branch](a-shallow-branch-undid-a-kick.md) | Model-run test of late history | Fixed |
+| [The context of a late sticky event showed hidden state](a-sticky-event-opened-its-state.md) | Model-run test of late history | Fixed |
+| [A message from the other side of a split was in no client's timeline](a-sync-passed-over-a-late-event.md) | Model-run test with real servers | Fixed |
+| [An empty partition refused a search](an-empty-partition-refused-a-search.md) | Model-run test of features | Fixed |
+| [An old search index was deleted at the first shortage of room](an-old-index-was-deleted-at-the-first-shortage.md) | Model-run test of weeks of use | Fixed |
+| [An old message was synced as news behind a lagging server](an-old-message-was-synced-as-news.md) | Model-run test of late history | Fixed |
+| [A fetched message had the reader's present membership](fetched-history-had-the-present-membership.md) | Model-run test of late history | Fixed |
+| [The members at a `prev_batch` were missing after a gap](members-were-missing-at-a-gap.md) | Model-run test of late history | Fixed |
+| [A room at the greatest depth replayed its history](the-greatest-depth-replayed-history.md) | Model-run test of late history | Fixed |

@@ -16,3 +16,7 @@
 | [A mistyped quarantine reported success](a-mistyped-quarantine-reported-success.md) | Model-run reading of the docs | Fixed |
 | [After a restore, a user's quarantine left their later files served](a-restore-hides-a-users-files.md) | Model-run test of takedowns | Fixed |
 | [A file that is no picture was served as its own huge thumbnail](any-file-was-its-own-huge-thumbnail.md) | Model-run test | Fixed |
+| [A denied range in IPv6 form denied nothing](a-denied-range-in-ipv6-form-denied-nothing.md) | Model-run test of inputs | Fixed |
+| [Previews of a page of zero bytes took gigabytes](a-page-of-zeros-takes-gigabytes.md) | Model-run test of odd and oversized input | Fixed |
+| [A refused upload replaced the file's record](a-refused-upload-replaced-the-record.md) | Model-run test of accounts | Fixed |
+| [A request that was under way outlived its right](a-right-ended-during-a-wait.md) | Model-run tests of accounts and of recorded requests | Fixed |

@@ -23,3 +23,7 @@
 | [After a move, anyone could register the name of a bridge's own user](a-bridges-name-was-free.md) | Model-run test of the move | Fixed |
 | [A split during the last pass kept rooms and files that Synapse had deleted](a-split-kept-what-synapse-deleted.md) | Model-run test of the operator's tools | Fixed |
 | [The last pass deactivated a bridge's own user](a-last-pass-deactivated-a-bridges-user.md) | Model-run test of the latest fixes | Fixed |
+| [A dry run through a pooler stopped Synapse's writes](a-dry-run-stopped-synapses-writes.md) | Model-run test of outside programs | Fixed |
+| [A registration token that Synapse refused came along](a-refused-registration-token-came-along.md) | Model-run test of outside programs | Fixed |
+| [After a restore in a move, a logout at Synapse was never brought](a-restore-hid-a-later-logout.md) | Model-run test of the operator's tools | Fixed |
+| [A move brought what Matrix Authentication Service had ended](the-service-had-ended-what-came-along.md) | Model-run test of outside programs | Fixed |

@@ -23,3 +23,9 @@
 | [A new pusher, and a lower badge, waited up to ten minutes](two-pauses-were-too-long.md) | Model-run test of clients | Fixed |
 | [A pusher that was set again waited out its pause](a-pusher-that-is-set-again-waited.md) | Independent test of clients and connectors | Fixed |
 | [Counts that a gateway refused were sent again](refused-counts-were-sent-again.md) | Independent test of clients and connectors | Fixed |
+| [A large tweak took all of a node's memory](a-large-tweak-takes-all-memory.md) | Model-run test of odd and oversized input | Fixed |
+| [A late save took a pusher off its mark](a-late-save-takes-a-pusher-off-its-mark.md) | Model-run test of bridges and pushes | Fixed |
+| [A list of notifications took all of a node's memory](a-list-of-notifications-takes-all-memory.md) | Model-run test of odd and oversized input | Fixed |
+| [A long number stopped every sync node](a-long-number-stops-every-sync-node.md) | Model-run test of odd and oversized input | Fixed |
+| [A waiting push had a redacted name](a-waiting-push-has-a-redacted-name.md) | Model-run test of bridges and pushes | Fixed |
+| [An old outage gave a new push up](an-old-outage-gives-a-push-up.md) | Model-run test of weeks of running | Fixed |

@@ -48,3 +48,8 @@
 | [A retried `createRoom` waited for the partition that its first try drew](a-retry-waited-for-a-dead-partition.md) | Model-run test of the latest fixes | **Undone.** It waits |
 | [After two hang-ups, a retried `createRoom` made a second room](a-second-hang-up-made-a-second-room.md) | Model-run test of the latest fixes | Fixed |
 | [A retry that had hung up threw the first room away](a-hung-up-retry-threw-a-room-away.md) | Independent test of the last fixes | Fixed |
+| [Taking a room over wiped its power levels](a-long-number-wipes-the-power-levels.md) | Model-run test of odd and oversized input | Fixed |
+| [A refused takeover gave the level all the same](a-refused-takeover-gave-the-level.md) | Model-run test of accounts | Fixed |
+| [A repeated notice undid a leave](a-repeated-notice-undid-a-leave.md) | Model-run test of what users report about other servers | Fixed |
+| [A takeover undid another change of the levels](a-takeover-undid-a-change-of-levels.md) | Model-run test of accounts | Fixed |
+| [An upgrade was not ordered with its user's writes of the levels](an-upgrade-was-not-ordered-with-the-levels.md) | Model-run test of a record under faults | Fixed |

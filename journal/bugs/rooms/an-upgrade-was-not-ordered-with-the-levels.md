@@ -15,6 +15,11 @@ Only the tombstone was compared with the request's stamp. The levels and the emp
 
 The upgrade uses the same path as any batch that names what it expects, which orders all of its events. Its own check is deleted.
 
+## Cost
+
+A user who changes the levels while their own upgrade is under way, and has been for 2 s, gets 503 for the upgrade. The test of an
+upgrade beside working moderators had one user do both, and now has two.
+
 ## Test
 
 `abandoned_upgrade_overwrites_the_levels.py`.

@@ -56,3 +56,6 @@
 | [562 alarms on `device_lists.left` were the checker's own](alarms-on-those-who-left.md) | Model-run test of clients | No bug |
 | [`/v4/sync` does not count kicks and bans](a-kick-is-not-counted.md) | Reading | Fixed |
 | [Unread counts leave out rules beyond a quota, and some old events](rules-beyond-a-quota-are-not-counted.md) | Reading | Open |
+| [A standby's copy forgot an acknowledgement](a-copy-forgot-an-acknowledgement.md) | Model-run test of standbys | Fixed |
+| [Tags and an ignore list were multiplied](account-data-is-multiplied.md) | Model-run test of the fixes for stored JSON | Fixed |
+| [One user's presence delayed everyone](large-presence-data-delays-everyone.md) | Model-run test of odd and oversized input | Fixed |

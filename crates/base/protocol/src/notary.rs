@@ -29,7 +29,11 @@ pub struct SaveKeyDocument {
     pub server: OwnedServerName,
     pub document: KeyDocument,
 }
-request!(Command SaveKeyDocument by server -> ());
+request!(Command SaveKeyDocument by server -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+});
 
 /// Newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -292,7 +292,11 @@ pub struct SaveServerKeys {
     pub replaces: Vec<ServerKey>,
     pub keys: Vec<ServerKey>,
 }
-request!(Command SaveServerKeys by server -> bool);
+request!(Command SaveServerKeys by server -> bool {
+    fn is_effect(_: &bool) -> bool {
+        false
+    }
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadServerKeys {

@@ -83,7 +83,8 @@ async fn its_maker_stays_in_a_room_that_a_tombstone_has_once_named() -> Result<(
     Ok(())
 }
 
-/// Each round of the upgrade reads slowly, while Ann bans and changes the levels without a pause.
+/// Each round of the upgrade reads slowly, while a moderator bans and changes the levels without a pause.
+/// Ann's own changes would be later writes to the same thing, and so refuse her upgrade.
 async fn upgrade_a_restless_room(version: &str, crashes: bool) -> Result<()> {
     let dir = tempfile::tempdir()?;
     let hang = if crashes { ";Query.ReadChanges=sleep(600000)" } else { "" };
@@ -91,14 +92,17 @@ async fn upgrade_a_restless_room(version: &str, crashes: bool) -> Result<()> {
     let mut stage = Stage::launch(Launch::new(&executable, Topology::Serve)).await?;
     let (ann, old) = (&stage.ann.clone(), &stage.room().await?);
     let path = |room: &str, kind: &str| format!("/rooms/{room}/state/m.room.{kind}");
+    let moderator = &stage.server.homeserver.register("moderator").await?;
+    moderator.join(old).await?;
+    ann.put(&path(old, "power_levels"), json!({ "users": { &moderator.user_id: 100 } })).await?;
     let moderating = async {
         for number in 0.. {
             if ann.get(&path(old, "tombstone")).await.is_ok() {
                 break;
             }
-            ann.moderate(old, "ban", &format!("@u{number}:far.test")).await?;
-            let levels = json!({ "users": { "@fay:far.test": number % 100 } });
-            ann.put(&path(old, "power_levels"), levels).await?;
+            moderator.moderate(old, "ban", &format!("@u{number}:far.test")).await?;
+            let users = json!({ &moderator.user_id: 100, "@fay:far.test": number % 100 });
+            moderator.put(&path(old, "power_levels"), json!({ "users": users })).await?;
             tokio::time::sleep(Duration::from_millis(30)).await;
         }
         anyhow::Ok(())

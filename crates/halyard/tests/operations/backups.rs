@@ -191,7 +191,7 @@ async fn a_backup_that_is_damaged_foreign_or_of_an_unknown_version_is_refused() 
     let edits = [
         ("partition-2.rows", "rows 1", "rows 2", "partition-2.rows is damaged"),
         ("manifest.json", "\"position\": ", "\"position\": 7", "manifest.json is damaged"),
-        ("manifest.json", "\"version\": 7", "\"version\": 1", "has format version 1"),
+        ("manifest.json", "\"version\": 8", "\"version\": 1", "has format version 1"),
     ];
     for (file, from, to, complaint) in edits {
         let path = site.path("backup").join(file);

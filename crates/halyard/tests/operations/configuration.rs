@@ -169,7 +169,7 @@ async fn data_of_an_unknown_format_version_is_refused_and_left_alone() -> Result
     fs::write(&path, &identity)?;
     assert_refused(
         start(&site).await,
-        "has format version 1, but this build reads only versions 2 to 7",
+        "has format version 1, but this build reads only versions 2 to 8",
     );
     assert_eq!(fs::read(path)?, identity);
     Ok(())

@@ -8,7 +8,7 @@ use std::{
 };
 
 use halyard_cluster::Cluster;
-use halyard_model::{Error, PartitionId, Result};
+use halyard_model::{CommitNo, Error, PartitionId, Result};
 use halyard_partition::{Store, View};
 use halyard_protocol::{
     Declined, Measured, Query, Read,
@@ -106,7 +106,8 @@ impl Searches {
         index: Option<Snapshot>,
         query: Arc<SearchRooms>,
     ) -> Result<Outcome> {
-        if view.format() < SINCE {
+        // A partition takes on the format with its first commit, and has nothing to find before.
+        if view.format() < SINCE && view.upto() > CommitNo(0) {
             return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
         }
         let running = self.running.clone().acquire_owned().await;

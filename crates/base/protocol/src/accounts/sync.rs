@@ -74,6 +74,10 @@ pub struct AcknowledgeToDevice {
     pub upto: u64,
 }
 request!(Command AcknowledgeToDevice by user -> () {
+    fn is_effect(_: &()) -> bool {
+        false
+    }
+
     fn tells_repeats(&self) -> bool {
         true
     }
