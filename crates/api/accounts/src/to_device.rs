@@ -183,18 +183,20 @@ async fn send(
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
+    use ruma::serde::Raw;
 
     use super::*;
 
     #[test]
     fn devices_without_an_id_share_their_parts_only_with_each_other() {
-        let users = (0..1000).map(|n| (format!("@u{n}:far.test"), json!({ "": {}, "D": {} })));
-        let messages = serde_json::to_string(&BTreeMap::from_iter(users)).unwrap();
+        let content = || Raw::from_json_string("{}".into()).unwrap();
+        let to = |id: &str| (DeviceIdOrAllDevices::DeviceId(id.into()), content());
+        let user = |nth| format!("@u{nth}:far.test").try_into().unwrap();
+        let messages = (0..1000).map(|nth| (user(nth), ["", "D"].map(to).into()));
         let ids_of = |part: DirectDeviceMessages| {
             Vec::from_iter(part.into_values().flatten().map(|(device, _)| device.to_string()))
         };
-        let parts = parts(serde_json::from_str(&messages).unwrap());
+        let parts = parts(messages.collect());
         assert_eq!(Vec::from_iter(parts.into_iter().map(ids_of)), [["D"; 1000], [""; 1000]]);
     }
 }
