@@ -41,14 +41,22 @@ first form of that took a user's leave for forbidding itself, which the random t
 believed a claimed state about what had crossed what, so a liar could later drop the encryption of a member who had left.
 
 Resolution also kept a banned moderator's later changes out. Upheld values do that by the auth rules: a change that they forbid
-stays out of current state, as do the guests of whoever came in by it. That also keeps the automatic kick from acting on a closing
-that only we have.
+stays out of current state, as does whatever only that change allows. That also keeps the automatic kick from acting on a closing
+that only we have. The first form followed only joins and invites, so [a puppet got
+through](bugs/federation/a-rejoin-host-lifts-a-ban-through-a-puppet.md).
+
+## What counts as later
+
+A membership or power levels must have ours in their auth chain. Other values cite no predecessor, so they must be new to us, deeper
+and dated no earlier. Any other goes to the resolutions above. Sending all of them there would use up the 128 in a large space.
+At first every value but a membership was later if it was new to us, which [a lagging host
+disproved](bugs/federation/a-rejoin-brings-back-an-older-visibility.md).
 
 ## What it meets
 
 | It meets | What happens |
 |---|---|
-| Readers | An event whose own state has a looser visibility than an upheld one gets a doubt with the stricter |
+| Readers | An event whose own state has a looser visibility than an upheld one gets a doubt with the stricter. An upheld membership caps the one in the event's own state |
 | Late keys | A review enters by the rejoin again, with what has been checked since |
 | Size | At most 128 resolutions at the rejoin. Later ones cost what current state upholds and leaves out, at each change of state |
 | Upgrades | Nothing new is stored. Former tips are not cited from the first start, and a migration mends current state after the finalize |

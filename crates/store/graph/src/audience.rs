@@ -96,7 +96,8 @@ impl<'g> Audiences<'g> {
         let doubt = graph.doubts.get(event.id()).copied();
         let visibility = graph.visibility_of(event);
         let list = self.known[&before];
-        let mut exceptions = if doubt.is_some() || graph.review.is_some() {
+        let is_special = doubt.is_some() || graph.review.is_some() || graph.has_former_tips();
+        let mut exceptions = if is_special {
             self.exceptions(event, doubt, visibility)?
         } else {
             if (self.last.0, self.last.1) != (list, visibility) {
@@ -140,6 +141,10 @@ impl<'g> Audiences<'g> {
                 Some(_) if is_withheld && !visibility.admits(claimed(), false) => claimed(),
                 Some(_) => self.graph.membership_for(event, doubt, before, standing.slot),
                 None => standing.at_event,
+            };
+            let at_event = match self.graph.upholds_membership(event, standing.slot) {
+                true => std::cmp::min_by_key(at_event, standing.after_commit, openness),
+                false => at_event,
             };
             // An event that has waited may be listed after a stay during which it came.
             let has_stayed = visibility == Visibility::Shared && standing.left_by > event.no;

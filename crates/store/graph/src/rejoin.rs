@@ -17,14 +17,13 @@ mod overruled;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{Added, Membership, Result};
 
 use crate::{
-    Doubt, EventNo, Graph, Node,
-    doubt::MAX_CHANGES_SEARCHED,
-    graph::HISTORY_VISIBILITY,
+    Doubt, EventNo, Graph, Node, SlotNo,
+    graph::{HISTORY_VISIBILITY, POWER_LEVELS},
     storage::{State, Way},
 };
 
@@ -87,9 +86,9 @@ impl Graph<'_> {
             return resolved;
         }
         let values = self.forest.with(State::EMPTY, upheld.iter().map(|it| (it.key, it.old)));
-        let forbidden = others.into_iter().filter(|slot| {
-            self.node_if(slot.new).is_some_and(|new| self.is_forbidden_by(values, new, &rejoin))
-        });
+        let forbidden =
+            self.forbidden_by(values, others.iter().map(|it| it.new).collect(), &rejoin);
+        let forbidden = others.into_iter().filter(|slot| forbidden.contains(&slot.new));
         let kept = Vec::from_iter(upheld.into_iter().chain(forbidden).map(|it| (it.key, it.old)));
         self.forest.with(resolved, kept)
     }
@@ -118,6 +117,13 @@ impl Graph<'_> {
         }
     }
 
+    /// Whether a user's membership stands from before a rejoin that `event` follows, while values are upheld.
+    /// If the event's own state has another, it must admit the user to nothing.
+    pub(crate) fn upholds_membership(&self, event: &Node, slot: SlotNo) -> bool {
+        let held = self.forest.get(self.head.current, slot);
+        (held + 1..=event.no).contains(&self.first_live_tip()) && !self.is_past(event)
+    }
+
     fn rejoin_with_former_tips(&self) -> Option<Rejoin> {
         let join = self.node_if(self.first_live_tip())?;
         let known = match self.ground(join.no).way {
@@ -143,35 +149,52 @@ impl Graph<'_> {
 
     /// Whether a rejoin's state has neither this value nor a later one. Only a ban stands in the way of
     /// the join itself, since the host may never have got the user's leave.
+    ///
+    /// Only memberships and power levels cite what they replace. Another value is not later just because
+    /// it is new to us, since the host may lag behind our first join.
     fn takes_back(&self, rejoin: &Rejoin, value: &Node) -> bool {
         let Some(held) = value.slot.and_then(|slot| self.at_slot(rejoin.state, slot)) else {
             return true;
         };
+        let is_later = held.no > rejoin.known
+            && held.pdu.fields.depth > value.pdu.fields.depth
+            && held.written_ms() >= value.written_ms();
         match value.pdu.membership {
             Some(it) if held.no == rejoin.join.no && it != Membership::Ban => false,
-            Some(_) => self.memberships_up_to(held).all(|earlier| earlier.no != value.no),
-            None => held.no != value.no && held.no <= rejoin.known,
+            None if value.slot != Some(POWER_LEVELS) => held.no != value.no && !is_later,
+            _ => self.memberships_up_to(held).all(|earlier| earlier.no != value.no),
         }
     }
 
-    /// Whether these `values` forbid an event, or the joins and invites by which its user came in.
-    fn is_forbidden_by(&self, values: State, event: Arc<Node>, rejoin: &Rejoin) -> bool {
-        let is_way_in = |it: &Node| {
-            matches!(it.pdu.membership, Some(Membership::Join | Membership::Invite))
-                && it.no > rejoin.known
-        };
-        let mut pending = vec![event];
-        for _ in 0..MAX_CHANGES_SEARCHED {
-            let Some(event) = pending.pop() else { break };
-            if event.no == rejoin.join.no {
-                continue;
+    /// What these `values` forbid among some `changes` and their auth chains. As in a resolution, a forbidden
+    /// event authorises nothing: current state's value stands in for it.
+    fn forbidden_by(
+        &mut self,
+        values: State,
+        mut changes: Vec<EventNo>,
+        rejoin: &Rejoin,
+    ) -> BTreeSet<EventNo> {
+        let mut events = BTreeSet::new();
+        while let Some(no) = changes.pop() {
+            if no != 0 && no != rejoin.join.no && events.insert(no) {
+                let cited = self.auth_of(&self.node(no)).into_iter();
+                let open = cited.filter(|it| it.no > rejoin.known && !self.is_current(it));
+                changes.extend(open.map(|it| it.no));
             }
-            let auth = self.auth_of(&event);
-            if self.check_with(&event, values, &auth).is_err() {
-                return true;
-            }
-            pending.extend(auth.into_iter().filter(|it| is_way_in(&event) && is_way_in(it)));
         }
-        false
+        self.resolutions.work += events.len();
+        let mut forbidden = BTreeSet::new();
+        // An event has a higher number than its auth events.
+        for event in events.into_iter().map(|no| self.node(no)) {
+            let in_force = |cited: Arc<Node>| match forbidden.contains(&cited.no) {
+                true => self.at_slot(self.head.current, cited.slot?),
+                false => Some(cited),
+            };
+            let auth = Vec::from_iter(self.auth_of(&event).into_iter().filter_map(in_force));
+            if self.check_with(&event, values, &auth).is_err() {
+                forbidden.insert(event.no);
+            }
+        }
+        forbidden
     }
 }

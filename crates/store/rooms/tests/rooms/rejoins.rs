@@ -268,3 +268,81 @@ fn a_false_claim_makes_no_value_look_crossed() {
     scene.rejoin_with(key.clone(), None).unwrap();
     assert_eq!(scene.shown_state().get(&key), Some(&encryption));
 }
+
+/// On a branch without Bob's ban or demotion, he promotes Dan, who sets the levels many times and uses them.
+#[test]
+fn power_that_comes_from_a_forbidden_change_counts_for_nothing() {
+    for (version, is_demoted, changes) in iproduct!(VERSIONS, [false, true], [0, 1, 70]) {
+        let case = format!("version {version}, demoted {is_demoted}, {changes} changes");
+        let (mut scene, _) = Scene::moderated(version);
+        let eve = OTHERS[3];
+        scene.remote(member(eve, eve, "join"));
+        let fork = scene.remote(member(DAN, DAN, "join"));
+        let demotion = scene.history.power_levels(ADMIN, &[(CARA, 50)]);
+        scene.remote(if is_demoted { demotion } else { member(ADMIN, BOB, "ban") });
+        scene.remote(member(ANN, ANN, "leave"));
+        let mut known = scene.shown_state();
+
+        let levels = [(BOB, 50), (CARA, 50), (DAN, 50)];
+        scene.history.add(&[&fork], scene.history.power_levels(BOB, &levels));
+        for _ in 0..changes {
+            scene.history.append(scene.history.power_levels(DAN, &levels));
+        }
+        scene.history.append(setting(DAN, "topic", json!({"topic": "mine"})));
+        let join = scene.history.append(member(BEN, BEN, "join"));
+        scene.receive(scene.history.join(&join));
+        let ban = scene.history.append(member(DAN, eve, "ban"));
+        let citing = scene.history.append(message(CARA, "hello"));
+        assert!(!scene.history.is_rejected(&ban), "{case}");
+        scene.push(&[&ban, &citing]);
+        known.insert(StateKey::member(BEN), join);
+        assert_eq!(scene.shown_state(), known, "{case}");
+    }
+}
+
+/// `older values <- newer ones <- Ann joins`, and Ben joins by a host that has only the older ones.
+#[test]
+fn an_older_value_that_is_new_to_us_replaces_nothing() {
+    for version in VERSIONS {
+        let mut scene = Scene::outside(version.clone());
+        let mut set = |shown_to, number: i64| {
+            scene.history.append(visibility(shown_to));
+            scene.history.append(setting(ADMIN, "topic", json!({"topic": number.to_string()})));
+            scene.history.append(setting(ADMIN, "server_acl", json!({"allow": ["*"], "n": number})))
+        };
+        let old = set(Visibility::WorldReadable, 1);
+        set(Visibility::Joined, 2);
+        let join = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&join));
+        scene.remote(member(ANN, ANN, "leave"));
+        let mut known = scene.shown_state();
+        let join = scene.history.add(&[&old], member(BEN, BEN, "join"));
+        scene.receive(scene.history.join(&join));
+        known.insert(StateKey::member(BEN), join);
+        assert_eq!(scene.shown_state(), known, "version {version}");
+        let secret = scene.send(message(BEN, "secret")).unwrap();
+        assert_eq!(scene.stored_visibility(&secret), Visibility::Joined);
+    }
+}
+
+#[test]
+fn a_removal_that_a_host_leaves_out_still_picks_the_readers() {
+    use halyard_model::Membership::{Ban, Join, Leave};
+
+    for (shown_to, is_banned) in iproduct!([Visibility::Shared, Visibility::Joined], [true, false])
+    {
+        let (mut scene, _) = Scene::joined(V12);
+        scene.remote(visibility(shown_to));
+        let join = scene.remote(member(BEN, BEN, "join"));
+        scene.remote(member(ADMIN, BEN, if is_banned { "ban" } else { "leave" }));
+        scene.remote(member(ANN, ANN, "leave"));
+        scene.rejoin_with(StateKey::member(BEN), Some(join)).unwrap();
+        let theirs = scene.remote(message(BOB, "secret"));
+        let ours = scene.send(message(ANN, "secret")).unwrap();
+        for audience in [theirs, ours].map(|it| scene.stored_audience(&it)) {
+            let reads =
+                |user: &str, it| audience.includes(user.try_into().unwrap(), Some(it), false);
+            assert!(reads(ANN, Join) && !reads(BEN, if is_banned { Ban } else { Leave }));
+        }
+    }
+}
