@@ -346,3 +346,20 @@ fn a_removal_that_a_host_leaves_out_still_picks_the_readers() {
         }
     }
 }
+
+/// A known issue. The host's state follows Bob's ban, but has power levels of his that cite his earlier join.
+#[test]
+fn a_host_that_admits_a_ban_can_lift_it_by_an_event_that_cites_older_rights() {
+    let (mut scene, _) = Scene::moderated(V12);
+    let earlier = scene.remote(member(DAN, DAN, "join"));
+    let ban = scene.remote(member(ADMIN, BOB, "ban"));
+    let leave = scene.remote(member(ANN, ANN, "leave"));
+    let levels = scene.history.power_levels(BOB, &[(CARA, 50), (DAN, 50)]);
+    let levels = scene.history.add(&[&earlier], levels);
+    let mut state = scene.history.state_after(&leave).clone();
+    state.insert(StateKey::new("m.room.power_levels", ""), levels);
+    scene.history.add_claiming(&[&ban], member(DAN, BOB, "leave"), state);
+    let rejoin = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&rejoin));
+    assert_eq!(scene.shows_member(BOB).as_deref(), Some("leave"));
+}
