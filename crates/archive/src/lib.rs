@@ -40,6 +40,7 @@ mod orders;
 mod reach;
 mod restore;
 mod rounds;
+mod runs;
 mod sequel;
 mod source;
 pub mod standing;

@@ -121,20 +121,20 @@ impl Moment {
     }
 
     /// `None` if there is no later cut. This moment may be in a copy of the `configured` archive, and
-    /// that then counts if it has gone further.
+    /// that is then heard too.
     pub async fn sequel(&self, configured: Option<Objects>) -> Result<Option<Sequel>> {
-        let find = |objects| Sequel::find(objects, self.cut.frontier.clone(), self.cut.history);
+        const ADVICE: &str = "the configured archive may know more than this one. If it is gone for \
+                              good, make it an empty folder or bucket";
+        let mut archives = vec![self.objects.clone()];
         if let Some(configured) = configured.filter(|it| it.place() != self.objects.place())
-            && let Some(newest) = configured.newest(|_| true).await?
+            && let Some(newest) = configured.newest(|_| true).await.context(ADVICE)?
             && !self.objects.cuts_in(newest.round.span).await?.contains(&newest)
-            && let Some(sequel) = find(configured).await?
         {
-            return Ok(Some(sequel));
-        }
-        if self.objects.newest(|_| true).await? == Some(self.cut.name) {
+            archives.push(configured);
+        } else if self.objects.newest(|_| true).await? == Some(self.cut.name) {
             return Ok(None);
         }
-        find(self.objects.clone()).await
+        Sequel::find(archives, self.cut.frontier.clone(), self.cut.history).await
     }
 
     /// See [`history_of`](crate::history_of).

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use halyard_model::{CommitNo, Epoch, Era, Frontier, PartitionId, Position};
 use halyard_partition::{
     Rows,
@@ -26,11 +26,11 @@ use crate::{
     Moment, Objects, PROMISED_LAG,
     cuts::{Cut, CutName},
     objects::unless_lost,
+    runs::{Run, lasts_of, merged, runs_in},
     source::group,
 };
 
 pub struct Sequel {
-    objects: Objects,
     restored: Frontier,
     /// The latest first.
     stretches: Vec<Stretch>,
@@ -38,6 +38,8 @@ pub struct Sequel {
 }
 
 struct Stretch {
+    /// Where its ends are.
+    objects: Objects,
     /// That of its first cut, unless the moment is in it.
     start: Option<Frontier>,
     began_ms: u64,
@@ -73,9 +75,12 @@ impl Kept {
         Self::new(restored, history, Rest::AmendedBy(witness))
     }
 
-    /// Whether the restore has taken in all of `newest`, or was told to give it up.
+    /// Whether the restore has taken in all of `newest`.
     pub(crate) async fn covers(&self, objects: &Objects, newest: &Cut) -> Result<bool> {
-        let Rest::AmendedBy(name) = self.rest else { return Ok(true) };
+        let Rest::AmendedBy(name) = self.rest else {
+            let is_own = newest.is_of(self.epoch, self.history);
+            return Ok(is_own && newest.frontier.position <= self.position);
+        };
         let commits =
             |cut: &Cut| cut.frontier.partitions.iter().map(|it| (it.commit, it.hash)).collect_vec();
         let witness = unless_lost(objects.cut(name).await)?;
@@ -98,56 +103,39 @@ pub struct Amender<'a> {
 }
 
 impl Sequel {
-    /// `None` if the archive holds nothing that is kin to the `restored` history.
+    /// `None` if the archives hold nothing that is kin to the `restored` history. Several are heard
+    /// as one, since a copy and its original can each have what the other lacks.
     pub async fn find(
-        objects: Objects,
+        archives: Vec<Objects>,
         restored: Frontier,
         history: Option<Era>,
     ) -> Result<Option<Self>> {
-        let mut names = Vec::new();
-        for span in objects.spans().await? {
-            names.extend(objects.cuts_in(span).await?);
-        }
-        let newest = *names.last().with_context(|| format!("{objects} holds no restore point"))?;
-        let (mut left, mut runs) = (&names[..], Vec::<(Cut, Cut)>::new());
-        while let Some((first, last)) = take_run(&objects, &mut left).await? {
-            match runs.last_mut().filter(|(it, _)| first.is_of(it.frontier.epoch, it.history)) {
-                Some((_, end)) => *end = last,
-                None => runs.push((first, last)),
+        let mut all = Vec::new();
+        for objects in archives {
+            let runs = runs_in(objects).await?;
+            if first_witness(&lasts_of(&runs), &restored, history).is_some() {
+                all = merged(all, runs);
             }
         }
-        let mut all = Vec::new();
-        for (first, last) in runs {
-            let own = names.iter().filter(|it| (first.name..=last.name).contains(*it));
-            let whole = first_readable(&objects, own.rev().filter(|it| it.is_whole)).await?;
-            let ends = [last].into_iter().chain(whole).dedup_by(|a, b| a.name == b.name);
-            all.push((first, ends.collect_vec()));
-        }
-        let lasts = Vec::from_iter(all.iter().map(|(_, ends)| &ends[0]));
-        ensure!(
-            lasts.last().is_some_and(|it| it.name == newest),
-            "{newest} in {objects} is damaged"
-        );
-        // Expiry leaves the cuts that share a span with its horizon, although their bases are gone.
-        let has_expired = |nth: usize| {
-            nth + 1 < all.len() && all[nth].1.iter().any(|it| it.first_span() < names[0].round.span)
-        };
+        let lasts = lasts_of(&all);
         let is_own = |first: &Cut| first.is_of(restored.epoch, history);
         let Some(own) = first_witness(&lasts, &restored, history) else { return Ok(None) };
         let given_up = given_up(&lasts);
-        let witnesses = (own..all.len()).rev().filter(|nth| !given_up[*nth] && !has_expired(*nth));
+        let witnesses =
+            (own..all.len()).rev().filter(|nth| !given_up[*nth] && !all[*nth].has_expired);
         let stretches = witnesses.map(|nth| {
-            let (first, ends) = &all[nth];
+            let Run { objects, first, ends, .. } = &all[nth];
             let is_no_restore = |next: &&Cut| next.kept.is_none_or(|it| Some(it) == ends[0].kept);
             Stretch {
+                objects: objects.clone(),
                 start: (!is_own(first)).then(|| first.frontier.clone()),
                 began_ms: first.name.time_ms,
                 ends: ends.clone(),
                 was_left: lasts.get(nth + 1).is_some_and(is_no_restore),
             }
         });
-        let (stretches, kept) = (stretches.collect(), Kept::all_upto(&restored, history, newest));
-        Ok(Some(Self { objects, restored, stretches, kept }))
+        let kept = Kept::all_upto(&restored, history, lasts[lasts.len() - 1].name);
+        Ok(Some(Self { stretches: stretches.collect(), restored, kept }))
     }
 
     /// For the cuts of the restored cluster.
@@ -162,8 +150,10 @@ impl Sequel {
 
     /// Reads every byte of the witnesses.
     pub async fn verify(&self) -> Result<()> {
-        for cut in self.stretches.iter().flat_map(|it| &it.ends) {
-            Moment::of(self.objects.clone(), cut.clone()).verify().await?;
+        for Stretch { objects, ends, .. } in &self.stretches {
+            for cut in ends {
+                Moment::of(objects.clone(), cut.clone()).verify().await?;
+            }
         }
         Ok(())
     }
@@ -172,14 +162,14 @@ impl Sequel {
     /// than the archive may lag. Every node sees the same.
     pub fn gaps(&self) -> BTreeSet<PartitionId> {
         let (old, mut gaps) = (&self.restored.map, BTreeSet::new());
-        for Stretch { start, began_ms, ends, .. } in &self.stretches {
+        for Stretch { objects, start, began_ms, ends, .. } in &self.stretches {
             let Cut { name, frontier: end, .. } = &ends[0];
             if Duration::from_millis(name.time_ms.abs_diff(*began_ms)) <= PROMISED_LAG
                 || ends.iter().any(|it| it.name.is_whole)
             {
                 continue;
             }
-            let moment = Moment::of(self.objects.clone(), ends[0].clone());
+            let moment = Moment::of(objects.clone(), ends[0].clone());
             gaps.extend(old.partition_ids().filter(|of| {
                 let parts =
                     || end.map.partition_ids().filter(|id| old.shares_owners(*of, &end.map, *id));
@@ -195,10 +185,12 @@ impl Sequel {
         // A history that was left repeats its takedowns only where a later one lacks some of the moment.
         let mut lossy = BTreeSet::from_iter(held.keys().copied().filter(|_| self.shows_loss()));
         let mut continued = BTreeSet::new();
-        for (age, Stretch { start, ends, was_left, .. }) in self.stretches.iter().enumerate() {
+        for (age, Stretch { objects, start, ends, was_left, .. }) in
+            self.stretches.iter().enumerate()
+        {
             let mut left = Vec::from_iter(held.keys().copied());
             for cut in ends {
-                let (moment, new) = (Moment::of(self.objects.clone(), cut.clone()), &cut.frontier);
+                let (moment, new) = (Moment::of(objects.clone(), cut.clone()), &cut.frontier);
                 let end = Point::new(new.epoch, cut.history, new.position);
                 let parts = |of| {
                     new.map.partition_ids().filter(move |id| old.shares_owners(of, &new.map, *id))
@@ -309,37 +301,4 @@ fn ends_in(
 
 fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {
     log.partitions[usize::from(id.0)].commit
-}
-
-/// Takes the first cut off `names`, with all those that are surely of its stretch, and gives the first
-/// and the last. The search needs a mark that no later stretch repeats. In cuts that have no turn, the
-/// generation at least tells a history from its return after a restore.
-async fn take_run(objects: &Objects, names: &mut &[CutName]) -> Result<Option<(Cut, Cut)>> {
-    let Some(first) = first_readable(objects, names.iter()).await? else { return Ok(None) };
-    let mark = |it: &Cut| (it.frontier.epoch, it.history, it.generation, it.turn);
-    let mut last = first.clone();
-    let (mut low, mut high) = (names.partition_point(|it| *it <= first.name), names.len());
-    while low < high {
-        let middle = low.midpoint(high);
-        match first_readable(objects, names[middle..high].iter()).await? {
-            Some(cut) if mark(&cut) == mark(&first) => {
-                (low, last) = (names.partition_point(|it| *it <= cut.name), cut);
-            }
-            _ => high = middle,
-        }
-    }
-    *names = &names[low..];
-    Ok(Some((first, last)))
-}
-
-async fn first_readable(
-    objects: &Objects,
-    names: impl Iterator<Item = &CutName>,
-) -> Result<Option<Cut>> {
-    for name in names {
-        if let Some(cut) = unless_lost(objects.cut(*name).await)? {
-            return Ok(Some(cut));
-        }
-    }
-    Ok(None)
 }

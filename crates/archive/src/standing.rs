@@ -26,13 +26,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use halyard_cluster::{
     Cluster,
     outlet::{Acting, Decision, GetActing},
 };
-use halyard_model::{ClusterMap, Placement};
-use halyard_protocol::Declined;
+use halyard_model::{ClusterMap, Frontier, Placement};
+use halyard_protocol::{Declined, operating::HasCommit};
 use halyard_replica::{GroupId, Host};
 use halyard_wire::{Message, Network};
 use parking_lot::Mutex;
@@ -105,12 +105,26 @@ pub async fn lag_of_rehearsal(cluster: &Cluster, objects: &Objects) -> Result<Op
     let Some(newest) = objects.newest_readable(|_| true).await? else { return Ok(None) };
     let log = cluster.frontier().await?;
     let has_all = match kept {
-        // It runs on copied folders, and parted from the server when it started on them.
-        _ if newest.frontier.epoch == log.epoch => newest.frontier.position < log.whole_since,
+        // It runs on copied folders.
+        _ if newest.frontier.epoch == log.epoch => {
+            has_commits(cluster, &log, &newest.frontier).await?
+        }
         Some(kept) => kept.covers(objects, &newest).await?,
         None => false,
     };
     Ok((!has_all).then_some(newest.name.time_ms))
+}
+
+async fn has_commits(cluster: &Cluster, own: &Frontier, of: &Frontier) -> Result<bool> {
+    if of.map.partition_count() > own.map.partition_count() {
+        return Ok(false);
+    }
+    let asks = of
+        .map
+        .partition_ids()
+        .zip(of.partitions.iter())
+        .map(|(id, last)| cluster.read_partition(own, id, HasCommit(last.commit, last.hash)));
+    Ok(try_join_all(asks).await?.into_iter().all(|has| has))
 }
 
 #[derive(Serialize, Deserialize)]

@@ -21,7 +21,7 @@ use tokio::{
 
 const FULL: &str = "partition.full";
 /// More than any request makes.
-const WRITES: u32 = 6;
+const WRITES: u32 = 16;
 const PATIENCE: Duration = Duration::from_secs(600);
 
 #[derive(Parser)]

@@ -176,3 +176,8 @@ impl Message for SendNotice {
     const NAME: &'static str = "worker.SendNotice";
     type Reply = halyard_model::Result<ruma::OwnedEventId>;
 }
+
+/// Whether one partition can prove that its history has this commit. Since format 8.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasCommit(pub halyard_model::CommitNo, pub halyard_model::CommitHash);
+crate::request!(Query HasCommit -> bool);

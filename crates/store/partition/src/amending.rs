@@ -262,5 +262,8 @@ impl Rows {
 pub(crate) fn register(builder: &mut Builder) {
     builder
         .command(|txn, ReopenNames| set_note(txn, NAMES_CLOSED, false))
+        .quick_query(|view, halyard_protocol::operating::HasCommit(commit, hash)| {
+            Ok(commit.0 == 0 || crate::hashes::of(view, commit) == Some(hash))
+        })
         .quick_query(|view, AreNamesClosed| Ok(view.are_names_closed()));
 }

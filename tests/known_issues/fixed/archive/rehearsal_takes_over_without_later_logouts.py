@@ -1,12 +1,19 @@
 """A rehearsal that takes over undoes no logout that the archive has, unless the operator says so (rehearsals.md).
 
 A rehearsal is restored, and a device then logs out on the server. With --control that comes first, and the takeover must succeed.
+With --exactly it is restored so. With --snapshot it runs on a copy of the running node's folder.
 """
 # Also: --control
+# Also: --exactly
+# Also: --snapshot
+
+import signal
+import sys
 
 from keeping_kit import archived, with_archive
 from ops import CONTROL, run, sites
 from rehearsing import fill_rehearsal, start_rehearsal
+from restoring import twin_of
 
 
 async def main() -> list[str]:
@@ -15,9 +22,16 @@ async def main() -> list[str]:
         await real.launch("node-1")
         thief = await real.user("ann")
         await archived(real)
-        if not CONTROL:
-            await fill_rehearsal(real, twin, "--rehearsal")
-        await thief.must("POST", "/logout", {})
+        if "--snapshot" in sys.argv:
+            real.nodes["node-1"].process.send_signal(signal.SIGSTOP)
+            real.copy_disks("node-1")
+            real.nodes["node-1"].process.send_signal(signal.SIGCONT)
+            twin_of(real, twin, real.settings)
+            (real.folder / "node-1/copy").rename(twin.data("node-1"))
+            await twin.must("new-address", "rehearsal", on="node-1")
+        elif not CONTROL:
+            await fill_rehearsal(real, twin, "--rehearsal", *{"--exactly"} & set(sys.argv))
+        await thief.insist("POST", "/logout", {})
         await archived(real)
         await real.stop()
         if CONTROL:

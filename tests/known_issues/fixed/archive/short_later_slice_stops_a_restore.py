@@ -39,7 +39,8 @@ async def main() -> list[str]:
                 file.unlink()
                 file.symlink_to(file)
         for name, source in sources.items():
-            assert "is intact" in (await site.admin("verify", *source))[1]
+            code, output = await site.admin("verify", *source)
+            assert "is intact" in output and (code == 0 if name == "backup" else code == 1 and "--exactly" in output), output
             site.wipe("node-1")
             code, output = await site.admin("restore", *source, on="node-1")
             faults += [f"the {name} is not refused: {output}"] * (code == 0 or "add --exactly" not in output)

@@ -153,7 +153,7 @@ impl Source {
             (Self::Backup(_), None) => Ok(None),
             (Self::Backup(backup), Some(objects)) => {
                 ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
-                Sequel::find(objects, self.log().0, backup.contents.history).await
+                Sequel::find(vec![objects], self.log().0, backup.contents.history).await
             }
         }
     }
