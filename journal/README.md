@@ -60,6 +60,7 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
+| [A rehearsal's identity](a-rehearsals-identity.md) | A rehearsal and the server refuse each other's connections, whatever their addresses | Stands |
 | [Leading a group](leading-a-group.md) | Election timing and handing over | Stands, with the heartbeats of the next |
 | [What an entry costs](what-an-entry-costs.md) | Fewer Raft entries on a busy node, and one timer for all its replicas | **In part.** The next replaced how syncs are shared |
 | [One sync for each beat](one-sync-for-each-beat.md) | A beat that all stores share, reads that no flush holds up, and the shipped build | **In part.** [One schedule](one-schedule.md) replaced the beat |

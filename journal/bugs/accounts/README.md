@@ -92,3 +92,5 @@
 | [One transaction, or a few joins, filled the disk past every quota](one-request-outgrew-its-quota.md) | Model-run test of limits | Fixed |
 | [A bridge or an admin could speak as the server](somebody-spoke-as-the-server.md) | Model-run test of accounts | Fixed |
 | [Turning OAuth off stranded its sessions](turning-oauth-off-stranded-its-sessions.md) | Model-run test of a day with real clients | Fixed |
+| [An abandoned login made its device after that was deleted](an-abandoned-login-made-a-deleted-device.md) | Model-run test of recorded requests | Fixed |
+| [An account that was given back joined no default room](an-account-given-back-joined-no-default-room.md) | Model-run test of clients | Fixed |

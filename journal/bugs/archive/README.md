@@ -60,3 +60,13 @@
 | [A rehearsal's takeover undid later logouts](a-rehearsals-takeover-undid-logouts.md) | Model-run test of the operator's tools | Fixed |
 | [A restore left a dehydrated device without a key, or brought back an old one](a-restore-broke-dehydrated-devices.md) | Model-run tests of the operator's tools and of everyday use | Fixed |
 | [A restore overlooked what the archive knew](a-restore-overlooked-the-archive.md) | Model-run test of the operator's tools | Fixed |
+| [Draining a third log node stopped the archive](a-drain-stopped-the-archive.md) | Model-run test of the operator's tools | Fixed |
+| [The archive stopped if only the log's leader could not reach it](a-leader-without-the-bucket.md) | Model-run test of the operator's tools | Fixed |
+| [A moved cluster became a rehearsal if its log restarted](a-move-became-a-rehearsal.md) | Model-run test of the operator's tools | Fixed |
+| [A rehearsal with some real addresses joined the server](a-rehearsal-with-real-addresses-joined.md) | Model-run test of the operator's tools | Fixed |
+| [A restore heard only one of two archives](a-restore-heard-one-of-two-archives.md) | Model-run test of the fixes to restores | Fixed |
+| [A restore only warned where it undid logouts](a-restore-only-warned-of-lost-logouts.md) | A model-run reading of the open issues | Fixed |
+| [A takeover still undid logouts](a-takeover-still-undid-logouts.md) | Model-run test of the fixes to restores | Fixed |
+| [Expiry made a healthy archive refuse an old backup](expiry-blocked-an-old-backup.md) | Model-run test of the operator's tools | Fixed |
+| [Element could not scroll back after a restore](paging-failed-after-a-restore.md) | Model-run test of clients | Fixed |
+| [The way back from a finalize left the cluster isolated](the-way-back-left-the-archive-stopped.md) | Model-run test of the operator's tools | Fixed |

@@ -109,3 +109,6 @@
 | [After a forcing, a closed account was back in its room](a-forcing-left-a-closed-account-in-its-room.md) | Model-run test of recorded requests | Fixed |
 | [A log on a snapshot hides a room of a dead partition](an-old-log-hides-a-dead-partitions-room.md) | Model-run reading of the fixes to recovery | Fixed |
 | [A one-time key was given out again just after a loss](a-doubtful-key-was-given-out.md) | Project's own tests, in the first run of CI on an optimized build | Fixed |
+| [A forcing forgot the finalize](a-forcing-forgot-the-finalize.md) | Model-run test of the operator's tools | Fixed |
+| [A forcing left the child of an interrupted split without a leader](a-forcing-stranded-a-split.md) | Model-run test of the operator's tools | Fixed |
+| [`no-disk-went-back` was taken on copied folders after 10 s](the-word-was-taken-on-copies.md) | Model-run test of the operator's tools | Fixed |
