@@ -13,7 +13,7 @@ The login had its own limiter, so that the account's would not show. Its delay w
 
 ## Fix
 
-It passes the account's limit too. Where only that limit refuses, the password is not checked and the answer is the usual refusal, whose text names both
+It passes a limit of the account too, [which is no longer that of its name](a-limit-showed-whose-an-address-is.md). Where only that limit refuses, the password is not checked and the answer is the usual refusal, whose text names both
 causes. An IP address at which the account is in use passes the address's own limit. Every failure asks the directory, and waits 3 s for each login that is under
 way at that address. A right password is answered at once, so guesses cannot hold the owner up, as a queue for each address would.
 

@@ -1,14 +1,24 @@
 """Both spellings of an international domain are one address, also if the last release stored it as it was typed.
 
-LAST_RELEASE names the last release. With `--control` this release stores it.
+LAST_RELEASE names the last release. With `--control` this release stores it. With `--mixed` one label was typed in each form, and
+with `--invalid` the domain only looks like an international one. With `--wide` it has a full-width letter, which is a known issue.
 """
+# Also: --mixed
+# Also: --invalid
 
 import os
+import sys
 
 from door_kit import log_in
 from ops import CONTROL, run, sites
 
 SPELLINGS = ["ann@bücher.example", "ann@xn--bcher-kva.example"]
+if "--mixed" in sys.argv:
+    SPELLINGS = ["ann@bücher.xn--p1ai", "ann@xn--bcher-kva.xn--p1ai", "ann@bücher.рф"]
+if "--invalid" in sys.argv:
+    SPELLINGS = ["ann@xn--a.example"] * 2
+if "--wide" in sys.argv:
+    SPELLINGS = ["ann@\uff4dail.example", "ann@mail.example"]
 
 
 async def main() -> list[str]:

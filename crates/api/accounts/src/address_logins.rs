@@ -1,6 +1,7 @@
 //! A login by email address. Its answer, and the time of that, must not show whether the address has an account.
 
 use std::{
+    fmt::LowerHex,
     net::IpAddr,
     sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::Duration,
@@ -10,7 +11,7 @@ use futures::future::OptionFuture;
 use halyard_http::Services;
 use halyard_model::{Error, Result};
 use halyard_protocol::email::Address;
-use ruma::UserId;
+use ruma::{OwnedUserId, UserId};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{addresses, proofs::Proof, sessions::check_password};
@@ -31,6 +32,19 @@ impl Drop for Attempt {
     }
 }
 
+/// A name for an allowance that is no account's.
+fn stand_in(digest: impl LowerHex) -> OwnedUserId {
+    UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id")
+}
+
+/// An account's addresses share one allowance. It is not that of its name, whose 429 would show a
+/// stranger which account his guesses at an address have gone to.
+async fn may_guess(services: &Services, user: &UserId, from: IpAddr) -> bool {
+    let shared = stand_in(services.brief_seal().digest(&format!("addresses of {user}")));
+    services.guess_limiter.check_login(&shared, from).is_ok()
+        || services.is_familiar(user, from).await && services.check_login(user, from).await.is_ok()
+}
+
 pub async fn prove(
     services: &Services,
     from: IpAddr,
@@ -38,7 +52,7 @@ pub async fn prove(
     password: &str,
 ) -> Result<Proof> {
     let (began, digest) = (Instant::now(), services.brief_seal().digest(address.id().as_ref()));
-    let nobody = UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id");
+    let nobody = stand_in(digest);
     let holder = addresses::holder(&services.cluster, address).await;
     let user = holder.as_ref().ok().and_then(Option::as_ref).map_or(&nobody, |it| &it.0);
     // Every address has this limit, so it may show. The account's must not.
@@ -50,7 +64,7 @@ pub async fn prove(
     let attempt = Attempt(&UNDER_WAY[digest as usize % PLACES]);
     let refused_at = began + REFUSED_AFTER * (attempt.0.fetch_add(1, Relaxed) + 1);
 
-    let checked = match *user == nobody || services.check_login(user, from).await.is_ok() {
+    let checked = match *user == nobody || may_guess(services, user, from).await {
         true => check_password(services, user, password).await,
         false => Ok(None),
     };

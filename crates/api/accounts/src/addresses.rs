@@ -47,10 +47,22 @@ pub async fn holder(
     cluster: &Cluster,
     address: &Address,
 ) -> Result<Option<(OwnedUserId, ListedAddress)>> {
-    match (holder_as_spelt(cluster, address).await?, address.in_unicode()) {
-        (None, Some(earlier)) => holder_as_spelt(cluster, &earlier).await,
-        (found, _) => Ok(found),
+    match holder_as_spelt(cluster, address).await? {
+        None => holder_as_spelt_earlier(cluster, address).await,
+        found => Ok(found),
     }
+}
+
+async fn holder_as_spelt_earlier(
+    cluster: &Cluster,
+    address: &Address,
+) -> Result<Option<(OwnedUserId, ListedAddress)>> {
+    for earlier in address.earlier_spellings() {
+        if let Some(found) = holder_as_spelt(cluster, &earlier).await? {
+            return Ok(Some(found));
+        }
+    }
+    Ok(None)
 }
 
 async fn holder_as_spelt(
@@ -72,9 +84,7 @@ pub async fn add(
     address: Address,
 ) -> Result<()> {
     require_format(cluster)?;
-    if let Some(earlier) = address.in_unicode()
-        && let Some((holder, _)) = holder_as_spelt(cluster, &earlier).await?
-    {
+    if let Some((holder, _)) = holder_as_spelt_earlier(cluster, &address).await? {
         return if holder == user { Ok(()) } else { Err(in_use(&address)) };
     }
     let (listing, ts) = (Listing(rand::random()), now_ms());
@@ -128,10 +138,11 @@ pub async fn set_password(
 /// Those that an account had when it last got a new password. Release 0.6.0 removed none then.
 pub async fn older_than_password(cluster: &Cluster) -> Result<Vec<(OwnedUserId, Address)>> {
     let (log, mut all) = (cluster.frontier().await?, Vec::new());
+    let was_restored = !log.replaced.is_empty();
     for partition in log.map.partition_ids() {
         let mut next = Some(None);
         while let Some(after) = next {
-            let find = FindOlderThanPassword { after };
+            let find = FindOlderThanPassword { after, was_restored };
             let (found, last) = cluster.read_partition(&log, partition, find).await?;
             all.extend(found);
             next = last.map(Some);

@@ -50,9 +50,10 @@ pub async fn send_notice(services: &Services, notice: SendNotice) -> Result<Owne
     let (room, entry) = room_for(services, &sender, account).await?;
     let send = SendEvent { transaction, ..SendEvent::new(room.clone(), draft) };
     // Nobody knocks here, so this passes only as a repeat, which must undo no leave and no tag.
+    // Nor must a notice that the room refuses.
     let repeat = SendEvent { target_is: vec![Membership::Knock], ..send.clone() };
     match services.cluster.write(repeat).await {
-        Err(error) if error.is_refusal() => {}
+        Err(error) if error == SendEvent::other_target() => {}
         first => return first,
     }
     if !entry.is_empty() {

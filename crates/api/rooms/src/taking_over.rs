@@ -37,6 +37,7 @@ pub async fn force_join(
     user: &UserId,
     room: OwnedRoomOrAliasId,
 ) -> Result<OwnedRoomId> {
+    crate::server_notices::require_not_sender(ctx, user).await?;
     let (room, via) = locate(ctx, room, Vec::new()).await?;
     // Another join would replace a name that they have chosen for this room.
     if membership(ctx, &room, user).await? == Some(Membership::Join) {
@@ -58,6 +59,7 @@ pub async fn force_join(
 /// Has the most powerful local member give a local user their own level, and invite them. It does
 /// both or neither, and is [overtaken](halyard_protocol::Disorder) if the levels change meanwhile.
 pub async fn make_room_admin(ctx: &Ctx, user: &UserId, room: OwnedRoomOrAliasId) -> Result<()> {
+    crate::server_notices::require_not_sender(ctx, user).await?;
     let (room, _) = locate(ctx, room, Vec::new()).await?;
     let log = ctx.feed.fresh().await?;
     let keys = ["m.room.create", POWER_LEVELS].map(|kind| StateKey::new(kind, "")).into();

@@ -26,7 +26,7 @@ pub const MOST_ADDRESSES: usize = 20;
 
 /// A bare `name@domain` in lower case. It has no character that means anything in a header.
 ///
-/// The domain is in ASCII, but for one that release 0.6.0 stored as it was typed.
+/// The domain is in ASCII, unless it has no such form, or release 0.6.0 stored it as it was typed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address(String);
 
@@ -34,21 +34,27 @@ impl Address {
     /// SMTP's limits.
     const MOST_BYTES: usize = 254;
     const MOST_NAME_BYTES: usize = 64;
+    /// Each costs a read.
+    const MOST_SPELLINGS: usize = 16;
 
     pub fn parse(typed: &str) -> Result<Self> {
         let text = typed.trim().to_lowercase();
-        let text = in_ascii(&text).unwrap_or_default();
-        let is_sound = text.split_once('@').is_some_and(|(name, domain)| {
-            name.len() <= Self::MOST_NAME_BYTES
-                && is_dotted(name, "!#$%&'*+-/=?^_`{|}~")
-                // In a header, that begins an encoded word.
-                && !name.contains("=?")
-                && is_dotted(domain, "-")
-        });
-        if !is_sound || text.len() > Self::MOST_BYTES {
-            return Err(Error::invalid_param("That is no email address, such as ann@example.org"));
-        }
-        Ok(Self(text))
+        // A domain without an ASCII form has only one spelling.
+        let sound = in_ascii(&text).into_iter().chain([text]).find(|it| Self::is_sound(it));
+        sound.map(Self).ok_or_else(|| {
+            Error::invalid_param("That is no email address, such as ann@example.org")
+        })
+    }
+
+    fn is_sound(text: &str) -> bool {
+        text.len() <= Self::MOST_BYTES
+            && text.split_once('@').is_some_and(|(name, domain)| {
+                name.len() <= Self::MOST_NAME_BYTES
+                    && is_dotted(name, "!#$%&'*+-/=?^_`{|}~")
+                    // In a header, that begins an encoded word.
+                    && !name.contains("=?")
+                    && is_dotted(domain, "-")
+            })
     }
 
     pub fn as_str(&self) -> &str {
@@ -60,10 +66,24 @@ impl Address {
         Self::parse(&self.0).unwrap_or_else(|_| self.clone())
     }
 
-    /// The other form in which release 0.6.0 may have stored it.
-    pub fn in_unicode(&self) -> Option<Self> {
-        let (name, domain) = self.0.split_once('@')?;
-        Some(Self(format!("{name}@{}", idna::domain_to_unicode(domain).0))).filter(|it| it != self)
+    /// The other forms in which release 0.6.0 may have stored it, since each label has two.
+    pub fn earlier_spellings(&self) -> Vec<Self> {
+        let (name, domain) = self.0.split_once('@').unwrap_or_default();
+        let mut domains = vec![Vec::new()];
+        for label in domain.split('.') {
+            let mut forms = vec![idna::domain_to_unicode(label).0];
+            if forms[0] != label && domains.len() < Self::MOST_SPELLINGS {
+                forms.push(label.into());
+            }
+            let longer = |it: &Vec<String>| {
+                Vec::from_iter(
+                    forms.iter().map(|form| [&it[..], std::slice::from_ref(form)].concat()),
+                )
+            };
+            domains = domains.iter().flat_map(longer).collect();
+        }
+        let all = domains.into_iter().map(|labels| Self(format!("{name}@{}", labels.join("."))));
+        all.filter(|it| it != self).collect()
     }
 
     /// Matrix takes `ß` and `ss` for the same, which capitals make them. A mail server may not, so mail
@@ -176,6 +196,8 @@ request!(Query ListAddresses by user -> Vec<ListedAddress>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindOlderThanPassword {
     pub after: Option<OwnedUserId>,
+    /// A restore leaves no trace of when a password was set, so any change of the account may be one.
+    pub was_restored: bool,
 }
 request!(Query FindOlderThanPassword in Bulk -> (Vec<(OwnedUserId, Address)>, Option<OwnedUserId>));
 

@@ -86,6 +86,11 @@ pub struct SendEvent {
 }
 
 impl SendEvent {
+    /// The refusal for [`Self::target_is`], which comes after every other check.
+    pub fn other_target() -> halyard_model::Error {
+        halyard_model::Error::forbidden("the user's membership does not allow this change")
+    }
+
     pub fn new(room: OwnedRoomId, draft: Draft) -> Self {
         Self {
             room,

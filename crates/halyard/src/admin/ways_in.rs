@@ -12,7 +12,7 @@ pub async fn name_doubtful(cluster: &Cluster) -> Result<()> {
     let older = addresses::older_than_password(cluster).await?;
     if !older.is_empty() {
         println!(
-            "These addresses stayed when their accounts got a new password, and can reset it. If one \
+            "These addresses may be older than their accounts' passwords, and can reset them. If one \
              is an intruder's, run `halyard admin accounts reset-password`:"
         );
     }

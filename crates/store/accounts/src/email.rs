@@ -117,8 +117,9 @@ fn find_older_than_password(view: &View, query: FindOlderThanPassword) -> Result
     let mut found = Vec::new();
     for user in users.iter().filter(|user| accounts::active(view, user).is_ok()) {
         let set = view.last_in_order(user.as_str(), &[accounts::PASSWORD_KEY]);
-        // A restore brings a later password and later addresses in one commit, in no order.
-        let is_older = |commit| Some(commit) <= set || Some(commit) == ACCOUNTS.stamp(view, user);
+        let changed = ACCOUNTS.stamp(view, user);
+        let set = if query.was_restored { set.max(changed) } else { set };
+        let is_older = |commit| Some(commit) <= set || Some(commit) == changed;
         let older = LISTED.scan(view, (user,)).filter(|row| is_older(row.commit));
         found.extend(older.map(|row| (user.clone(), row.value.address)));
     }

@@ -88,7 +88,7 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
         };
         // After the auth rules, so that an outsider learns nothing about the target.
         if !target_is.is_empty() && !target.is_some_and(|held| target_is.contains(&held)) {
-            return Err(Error::forbidden("the user's membership does not allow this change"));
+            return Err(SendEvent::other_target());
         }
         Ok(event)
     })?;

@@ -25,6 +25,7 @@ async def main() -> list[str]:
             "a new password": await try_api(admin, "POST", f"/v1/reset_password/{escape(target)}", {"new_password": PASSWORD}),
             "a login": await log_in(site, target, PASSWORD),
             "a takeover": await try_api(admin, "POST", f"/v1/rooms/{escape(room)}/make_room_admin", {}),
+            "a forced join": await try_api(admin, "POST", f"/v1/join/{escape(await admin.create_room())}", {"user_id": target}),
         }
         await site.must("notice", "--to", "ann", "another notice")
         return [f"{what} gets {it}" for what, it in replies.items() if (it.status == 200) != CONTROL]
