@@ -25,7 +25,7 @@ Known descendants still overrule that date. An event that they prove older is sh
 | Move a new event up as the floor passes it | A listed event never moves, and four indexes name its place |
 | **The floor keeps the cutoff, and the event's own date decides** | Chosen |
 
-A floor of format 7 has no cutoff. There an event is old if it is dated before its gap opened, which for the gap before a join is that join's date.
+A floor of format 7 has no cutoff. There an event is old if it is dated no later than one that the purge took. The date of its gap served at first, but [that can be later than the cutoff](bugs/history/an-old-floor-took-a-newer-message.md).
 
 Retention counts an event in a gap from the commit that listed it. A new one in an old gap would so hold up the purge of all that follows. Two things bound that. The gap before a
 join draws nothing that is dated over an hour after the join, and fetched history that is dated over a day ahead goes with the next event.

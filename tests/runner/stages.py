@@ -98,13 +98,13 @@ def lines_of(path: Path, word: str) -> list[str]:
 
 def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> Iterator[Job]:
     """The open issues that the manual links to, and each fixed one, again for each `# Also: ...`.
-    Those in `upgraded/` begin on the last release."""
+    Those in `upgraded/` begin on the last release, and are open if the manual links to them."""
     pages = "".join(page.read_text() for page in sorted(ROOT.glob("docs/*.md")))
     links = re.findall(r'\]\(\.\./tests/known_issues/(\w+/\w+\.py)(?: "(.+?)")?\)', pages)
     holds = {" ".join(link).strip(): False for link in links}
     for path in sorted([*SCRIPTS.glob("fixed/**/*.py"), *SCRIPTS.glob("upgraded/*.py")]):
         for options in ["", *lines_of(path, "Also")]:
-            holds[f"{path.relative_to(SCRIPTS)} {options}".strip()] = True
+            holds.setdefault(f"{path.relative_to(SCRIPTS)} {options}".strip(), True)
     for play, is_fixed in holds.items():
         if ("upgraded/" in play) == of_upgrade and "half_upgraded/" not in play:
             yield script(stage, play + " --control" * control, holds=is_fixed or control)

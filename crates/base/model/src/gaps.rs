@@ -13,6 +13,8 @@ pub struct GapChanges {
     pub found: Vec<OwnedEventId>,
     /// The commit is a join through another server.
     pub is_join: bool,
+    /// The date of an event that a purge took, if that purge recorded no cutoff.
+    pub purged_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use halyard_model::{Membership, SignedEvent};
-use ruma::{OwnedUserId, UserId, room_version_rules::RoomVersionRules};
+use ruma::{OwnedEventId, OwnedUserId, UserId, room_version_rules::RoomVersionRules};
 
 use crate::{EventNo, Graph, Node, graph::CREATE, redaction::RULES, status::Verdict};
 
@@ -52,6 +52,10 @@ impl Node {
 
     pub fn is_from(&self, user: &UserId) -> bool {
         self.pdu.fields.sender == user
+    }
+
+    pub fn parents(&self) -> &[OwnedEventId] {
+        &self.pdu.fields.prev_events
     }
 
     /// By its author's clock.

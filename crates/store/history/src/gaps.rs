@@ -70,11 +70,11 @@ pub fn file(
     server_name: &ServerName,
     room: &RoomId,
     timeline: &mut Vec<TimelineEvent>,
-    GapChanges { late, missing, found, is_join }: GapChanges,
+    GapChanges { late, missing, found, is_join, purged_ms }: GapChanges,
 ) -> Filed {
     let floor = (!late.is_empty()).then(|| purging::floor(txn, room)).flatten();
     let mut dropped = Vec::new();
-    let slots = choose_slots(txn, server_name, room, timeline, &late, &missing);
+    let slots = choose_slots(txn, server_name, room, timeline, &late, &missing, purged_ms);
     let is_behind_readers =
         !late.is_empty() && passing::is_behind_readers(txn, room, timeline, &missing, &slots);
     for id in found.iter().chain(late.iter().map(|event| &event.id)) {
@@ -125,6 +125,7 @@ fn choose_slots<'a>(
     timeline: &[TimelineEvent],
     late: &'a [LateEvent],
     missing: &[MissingEvent],
+    purged_ms: Option<u64>,
 ) -> Slots<'a> {
     if late.is_empty() {
         return Slots::new();
@@ -133,7 +134,7 @@ fn choose_slots<'a>(
     let floors = floors(rows, room, &live, late);
     let memberships = after_memberships(rows, room, late);
     let (mut open, written) = (holes::deepest_of_each_gap(rows, room), written_ms(late));
-    let mut dates = Dates::new(rows, server_name, room);
+    let mut dates = Dates::new(rows, server_name, room, purged_ms);
     let depth = missing.iter().filter(|it| live.contains(&it.cited_by)).map(|it| it.depth).max();
     let depth = depth.map(Moment::above_ancestors);
     let (slot, seen_ms) = (Slot::end_of_gap(THIS_COMMIT), u64::MAX);

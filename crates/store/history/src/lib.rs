@@ -65,7 +65,9 @@ pub use members::{count_joined, joined_from, present_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;
 pub use previews::{RedactedKeys, end_preview, sparing_preview};
-pub use purging::{PurgeStep, purged_from, purged_upto, retention_setting};
+pub use purging::{
+    PurgeStep, after_undated_floor, is_purged_state, purged_from, purged_upto, retention_setting,
+};
 pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use halyard_model::{Added, CommitNo, Cursor, Event, RoomCommit, StateKey, Tally, TimelineEvent};
 use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{history::Entry, purging::RETENTION};
-use ruma::{OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -57,6 +57,18 @@ pub fn purged_upto(rows: &Rows, room: &RoomId) -> CommitNo {
 /// The commit of the first event that was purged.
 pub fn purged_from(rows: &Rows, room: &RoomId) -> Option<CommitNo> {
     Some(floor(rows, room)?.first)
+}
+
+/// The events that follow the floor, if it has no cutoff: an import's, or one from before format 8.
+pub fn after_undated_floor(rows: &Rows, room: &RoomId) -> Option<impl Iterator<Item = Arc<Event>>> {
+    let floor = floor(rows, room).filter(|it| it.old_upto_ms.get().is_none())?;
+    Some(timeline::after(rows, room, floor.place).map(|it| it.shown.event))
+}
+
+/// Whether a purge took this state event out of the timeline.
+pub fn is_purged_state(rows: &Rows, room: &RoomId, id: &EventId) -> bool {
+    let listed = events::find(rows, room, id).filter(|it| it.in_timeline);
+    listed.zip(floor(rows, room)).is_some_and(|(event, floor)| event.place <= floor.place)
 }
 
 pub fn retention_setting(rows: &Rows, room: &RoomId) -> Option<Arc<Event>> {

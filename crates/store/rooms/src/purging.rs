@@ -12,6 +12,7 @@
 //! A policy needs no job: its rounds ask for each step, which judges anew what has expired.
 
 mod age;
+mod cutoff;
 mod remnants;
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
@@ -29,8 +30,8 @@ use halyard_protocol::purging::{
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
-pub use self::age::has_run_for;
 use self::age::{Age, IsOld};
+pub use self::{age::has_run_for, cutoff::last_purged_ms};
 use crate::{
     command, errands, nodes,
     shutting::{evict, is_blocked},

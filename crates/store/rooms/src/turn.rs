@@ -118,6 +118,9 @@ impl<'a> Turn<'a> {
                 true => Vec::new(),
                 false => purging::empty_if_purged(self.txn, self.room, &writes, &mut change),
             };
+            if !change.gaps.late.is_empty() {
+                change.gaps.purged_ms = purging::last_purged_ms(self.txn, self.room);
+            }
             unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
             nodes::write(self.txn, self.room, cache, &writes.nodes, &change);

@@ -29,6 +29,8 @@ pub(super) struct Dates<'a> {
     ours: &'a ServerName,
     room: &'a RoomId,
     floor: Option<Floor>,
+    /// An event is old if it is dated up to this.
+    old_upto_ms: Option<u64>,
     joins: HashMap<CommitNo, Option<u64>>,
     /// The commits after this one have been searched for departures, and these users met.
     searched: CommitNo,
@@ -38,10 +40,16 @@ pub(super) struct Dates<'a> {
 }
 
 impl<'a> Dates<'a> {
-    pub fn new(rows: &'a Rows, ours: &'a ServerName, room: &'a RoomId) -> Self {
+    pub fn new(
+        rows: &'a Rows,
+        ours: &'a ServerName,
+        room: &'a RoomId,
+        purged_ms: Option<u64>,
+    ) -> Self {
         let (joins, met, departures) = Default::default();
         let floor = purging::floor(rows, room);
-        Self { rows, ours, room, floor, joins, searched: THIS_COMMIT, met, departures }
+        let old_upto_ms = floor.and_then(|it| it.old_upto_ms.into_inner()).or(purged_ms);
+        Self { rows, ours, room, floor, old_upto_ms, joins, searched: THIS_COMMIT, met, departures }
     }
 
     /// Whether an event of this date may be put before `gap` with no known descendant there.
@@ -53,12 +61,8 @@ impl<'a> Dates<'a> {
     /// The first slot that is not purged, if `slot` is and an event of this date is too new for that.
     pub fn spare(&mut self, slot: Slot, written_ms: u64) -> Option<Slot> {
         let floor = self.floor.filter(|it| it.covers(slot.commit, slot.start))?;
-        // A floor from before format 8 says only that all is old which the gap lacked when it opened.
-        let opened_ms = || holes::date_of(self.rows, self.room, slot.commit);
-        let old_upto_ms = floor.old_upto_ms.get().copied().or_else(opened_ms);
-        let old_upto_ms = old_upto_ms.or_else(|| self.joined_ms(slot.commit))?;
         let after = Slot::after(floor.place);
-        (written_ms > old_upto_ms).then_some(if floor.place.index < 0 {
+        (Some(written_ms) > self.old_upto_ms).then_some(if floor.place.index < 0 {
             after.next()
         } else {
             after

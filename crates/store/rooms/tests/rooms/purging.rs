@@ -283,6 +283,46 @@ fn a_new_message_on_an_old_branch_outlives_an_earlier_purge_and_old_history_does
     }
 }
 
+/// `older <- old <- hidden <- purged <- (cutoff) <- kept <- join <- merge`, with news from `old` to the
+/// merge. Before the finalize, a floor has no date.
+#[test]
+fn a_purge_that_ends_before_our_join_takes_no_later_message_that_is_newer_than_its_cutoff() {
+    for (is_finalized, written_ms) in [(false, 2_000), (false, 3_500), (true, 2_000)] {
+        let mut scene = Scene::outside(V11);
+        let [older, old, _, purged, kept] = [500, 600, 700, 1_000, 3_000]
+            .map(|ms| scene.history.append_dated(message(BOB, "talk"), ms));
+        let join = scene.history.append_dated(member(ANN, ANN, "join"), 4_000);
+        scene.receive(scene.history.join(&join));
+        for id in [&kept, &purged] {
+            scene.backfill(scene.claiming(id, id));
+        }
+        if is_finalized {
+            scene.partition.finalize();
+        }
+        scene.purge_before(2_000);
+        let news = scene.history.add_dated(&[&old], message(BOB, "news"), written_ms);
+        let merge = scene.history.add_dated(&[&join, &news], message(BOB, "merge"), 5_000);
+        for id in [&merge, &news] {
+            scene.receive(scene.claiming(id, id));
+        }
+        for id in [&old, &older, &purged] {
+            scene.backfill(scene.claiming(id, id));
+        }
+        assert_eq!(scene.listed_ids(), [news, kept, join, merge].into());
+    }
+}
+
+#[test]
+fn old_history_stays_away_after_a_purge_that_left_nothing_and_recorded_no_cutoff() {
+    let (mut scene, news) = with_news_on_an_old_branch(1_000, 3_000);
+    scene.purge_before(4_000);
+    let old = scene.history.parents(&news)[0].clone();
+    for id in [&news, &old] {
+        scene.backfill(scene.claiming(id, id));
+    }
+    assert_eq!(scene.listed_ids(), [].into());
+}
+
 #[test]
 fn a_message_that_is_listed_in_an_old_gap_has_a_whole_lifetime() {
     const MINUTE_MS: u64 = 60_000;
