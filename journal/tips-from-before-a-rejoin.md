@@ -67,9 +67,8 @@ An honest host's state can lack a value for a reason that its auth chain does no
 that was reopened. None of the random test's 150 healed rooms had one, and fetching the history puts it right. Beyond 5,000
 missed events, and in room versions 1 and 2, such a value stays on our server until its key is set again.
 
-A lying host can also admit a ban, and add changes by the banned user that cite his earlier join. Its state then lacks nothing that
-we knew, so nothing is upheld. Release 0.6.0 falls for that too. The likely fix judges each new event by the bans and power levels
-that we knew and the host admits, and leaves honest crossings to the resolutions. It has not been tried.
+A lying host can admit a ban, and add changes by the banned user that cite his earlier join. Those [replace nothing that we
+knew](bugs/federation/a-rejoin-host-lifts-a-ban-by-older-rights.md), but they can still set a key that had no value.
 
 The stale tips that our events cited without a rejoin have another cause. In the one room that we traced, a peer took us to be out
 of the room and refused `get_missing_events`, so its event came on a claim, which ends no tip. Our user spoke within the second before the

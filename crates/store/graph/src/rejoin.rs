@@ -16,11 +16,13 @@
 mod overruled;
 #[cfg(test)]
 mod tests;
+mod unfounded;
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{Added, Membership, Result};
 
+use self::unfounded::Unfounded;
 use crate::{
     Doubt, EventNo, Graph, Node, SlotNo,
     graph::{HISTORY_VISIBILITY, POWER_LEVELS},
@@ -33,6 +35,8 @@ struct Rejoin {
     state: State,
     /// The room's last event before it.
     known: EventNo,
+    /// Its [unfounded] values, among those that would replace the ones in question.
+    unfounded: Unfounded,
 }
 
 impl Graph<'_> {
@@ -42,8 +46,9 @@ impl Graph<'_> {
         self.settle()?;
         self.entry = Some(join.no);
         let state = join.states.map_or(State::EMPTY, |it| it.after);
-        let rejoin = Rejoin { join: self.node(join.no), state, known };
-        if self.yield_to(&rejoin, self.head.current)? {
+        let rejoin =
+            Rejoin { join: self.node(join.no), state, known, unfounded: Unfounded::default() };
+        if self.yield_to(rejoin, self.head.current)? {
             self.end_tips_before(EventNo::MAX);
         }
         Ok(())
@@ -55,9 +60,10 @@ impl Graph<'_> {
         let former = Vec::from_iter(self.head.tips.range(..rejoin.join.no).map(|(_, it)| *it));
         self.forget_resolutions();
         let knew = self.resolve(former)?;
-        self.yield_to(&rejoin, knew)?;
+        let join = Node::clone(&rejoin.join);
+        self.yield_to(rejoin, knew)?;
         // A turn that stores no event commits nothing.
-        self.store(Node::clone(&rejoin.join));
+        self.store(join);
         Ok(())
     }
 
@@ -71,10 +77,12 @@ impl Graph<'_> {
 
     /// What current state becomes if the other tips resolve to `resolved`.
     pub(crate) fn upholding(&mut self, resolved: State) -> State {
-        let Some(rejoin) = self.rejoin_with_former_tips() else { return resolved };
+        let Some(mut rejoin) = self.rejoin_with_former_tips() else { return resolved };
         let current = self.head.current;
         let changes = self.forest.diff(current, resolved);
         self.resolutions.work += changes.len();
+        let known = changes.iter().filter(|it| (1..=rejoin.known).contains(&it.old));
+        rejoin.unfounded = self.unfounded(&rejoin, known.map(|it| it.key).collect());
         let (upheld, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(|slot| {
             let mut former = self.head.tips.range(..rejoin.join.no);
             let replaces = |new: Arc<Node>| self.check_as_news(&new, current).is_ok();
@@ -130,16 +138,18 @@ impl Graph<'_> {
             Some(Way::Join { known, .. }) => known,
             _ => *self.head.tips.range(..join.no).next_back()?.0,
         };
-        Some(Rejoin { state: join.states?.after, join, known })
+        Some(Rejoin { state: join.states?.after, join, known, unfounded: Unfounded::default() })
     }
 
     /// Takes those values out of current state which we `knew`, and which the rejoin lacks with good
     /// reason. Returns whether it lacks no others.
-    fn yield_to(&mut self, rejoin: &Rejoin, knew: State) -> Result<bool> {
+    fn yield_to(&mut self, mut rejoin: Rejoin, knew: State) -> Result<bool> {
         let changes = self.forest.diff(knew, rejoin.state).into_iter();
-        let values = changes.filter_map(|slot| self.node_if(slot.old));
-        let taken_back = Vec::from_iter(values.filter(|it| self.takes_back(rejoin, it)));
-        let overruled = self.overruled(rejoin, knew, &taken_back)?;
+        let mut taken_back = Vec::from_iter(changes.filter_map(|slot| self.node_if(slot.old)));
+        rejoin.unfounded =
+            self.unfounded(&rejoin, taken_back.iter().filter_map(|it| it.slot).collect());
+        taken_back.retain(|it| self.takes_back(&rejoin, it));
+        let overruled = self.overruled(&rejoin, knew, &taken_back)?;
         let slots = overruled.iter().filter(|it| self.is_current(it)).filter_map(|it| it.slot);
         let yielded = Vec::from_iter(slots.map(|it| (it, self.forest.get(rejoin.state, it))));
         self.head.current = self.forest.with(self.head.current, yielded);
@@ -147,7 +157,7 @@ impl Graph<'_> {
         Ok(overruled.len() == taken_back.len())
     }
 
-    /// Whether a rejoin's state has neither this value nor a later one. Only a ban stands in the way of
+    /// Whether a rejoin's state has neither this value nor a well-founded later one. Only a ban stands in the way of
     /// the join itself, since the host may never have got the user's leave.
     ///
     /// Only memberships and power levels cite what they replace. Another value is not later just because
@@ -161,6 +171,7 @@ impl Graph<'_> {
             && held.written_ms() >= value.written_ms();
         match value.pdu.membership {
             Some(it) if held.no == rejoin.join.no && it != Membership::Ban => false,
+            _ if rejoin.unfounded.events.contains(&held.no) && !rejoin.is_news(value) => true,
             None if value.slot != Some(POWER_LEVELS) => held.no != value.no && !is_later,
             _ => self.memberships_up_to(held).all(|earlier| earlier.no != value.no),
         }

@@ -15,7 +15,7 @@ use halyard_model::{Membership, Result};
 use super::Rejoin;
 use crate::{
     EventNo, Graph, Node, SlotNo, doubt::MAX_CHANGES_SEARCHED, graph::JOIN_RULES,
-    serve::authorises, status::Verdict, storage::State,
+    serve::authorises, storage::State,
 };
 
 /// How far back a rejoin looks for a waiting event, or through the values of one key.
@@ -44,7 +44,8 @@ impl Graph<'_> {
             });
         let slots = taken_back.iter().filter_map(|it| it.slot);
         let theirs = Vec::from_iter(slots.map(|it| (it, self.forest.get(rejoin.state, it))));
-        let without = self.forest.with(knew, theirs);
+        let older = self.forest.with(knew, rejoin.unfounded.older_rights.clone());
+        let without = self.forest.with(older, theirs);
         let (mut lines, mut tried) = (Lines::new(), BTreeSet::new());
         for value in Vec::from_iter(left.iter().take(MAX_VALUES_EXAMINED).cloned()) {
             for (rival, slot) in self.rivals_of(&value, rejoin, knew, &mut lines) {
@@ -91,8 +92,7 @@ impl Graph<'_> {
         }
         let rivals = later.into_iter().filter(|(no, slot)| {
             let event = self.node(*no);
-            let is_new = *no > rejoin.known || event.verdict == Verdict::SoftFailed;
-            is_new
+            rejoin.is_news(&event)
                 && !event.is_waiting()
                 && (Some(*slot) == value.slot || self.forbids(&event, value))
         });

@@ -347,19 +347,92 @@ fn a_removal_that_a_host_leaves_out_still_picks_the_readers() {
     }
 }
 
-/// A known issue. The host's state follows Bob's ban, but has power levels of his that cite his earlier join.
+/// The host's state follows Bob's ban or demotion, but has a change of his that cites his earlier rights.
 #[test]
 fn a_host_that_admits_a_ban_can_lift_it_by_an_event_that_cites_older_rights() {
-    let (mut scene, _) = Scene::moderated(V12);
-    let earlier = scene.remote(member(DAN, DAN, "join"));
-    let ban = scene.remote(member(ADMIN, BOB, "ban"));
-    let leave = scene.remote(member(ANN, ANN, "leave"));
-    let levels = scene.history.power_levels(BOB, &[(CARA, 50), (DAN, 50)]);
-    let levels = scene.history.add(&[&earlier], levels);
-    let mut state = scene.history.state_after(&leave).clone();
-    state.insert(StateKey::new("m.room.power_levels", ""), levels);
-    scene.history.add_claiming(&[&ban], member(DAN, BOB, "leave"), state);
-    let rejoin = scene.history.append(member(ANN, ANN, "join"));
-    scene.receive(scene.history.join(&rejoin));
-    assert_eq!(scene.shows_member(BOB).as_deref(), Some("leave"));
+    for (version, case) in iproduct!(VERSIONS, 0..4) {
+        let (mut scene, _) = Scene::moderated(version.clone());
+        let earlier = scene.remote(member(DAN, DAN, "join"));
+        let target = if case < 2 { BOB } else { OTHERS[3] };
+        let ban = scene.remote(member(ADMIN, target, "ban"));
+        match case {
+            2 => drop(scene.remote(member(ADMIN, BOB, "ban"))),
+            3 => drop(scene.remote(scene.history.power_levels(ADMIN, &[(CARA, 50)]))),
+            _ => {}
+        }
+        let leave = scene.remote(member(ANN, ANN, "leave"));
+        let mut known = scene.shown_state();
+        let mut state = scene.history.state_after(&leave).clone();
+        if case < 2 {
+            let levels = scene.history.power_levels(BOB, &[(CARA, 50), (DAN, 50)]);
+            let levels = scene.history.add(&[&earlier], levels);
+            state.insert(StateKey::new("m.room.power_levels", ""), levels);
+            scene.history.add_claiming(&[&ban], member(DAN, BOB, "leave"), state);
+        } else {
+            let unban = scene.history.add(&[&ban], member(BOB, target, "leave"));
+            state.insert(StateKey::member(target), unban);
+            scene.history.add_claiming(&[&leave], message(DAN, "hello"), state);
+        }
+        if case > 0 {
+            scene.history.append(member(target, target, "join"));
+        }
+        let rejoin = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&rejoin));
+        known.insert(StateKey::member(ANN), rejoin);
+        assert_eq!(scene.shown_state(), known, "version {version}, case {case}");
+        let more = scene.remote(setting(CARA, "topic", json!({"topic": "lunch"})));
+        known.insert(StateKey::new("m.room.topic", ""), more);
+        assert_eq!(scene.shown_state(), known, "version {version}, case {case}");
+    }
+}
+
+/// Bob changes the room on the other side of a split, before he hears that he was banned or demoted. He may get his
+/// rights back before the merge or after it, and uses them.
+#[test]
+fn honest_changes_by_a_user_whose_removal_we_knew_uphold_nothing() {
+    for (version, removal, is_first, is_back) in iproduct!(VERSIONS, 0..3, [true, false], 0..3) {
+        let case =
+            format!("version {version}, removal {removal}, first {is_first}, back {is_back}");
+        let (mut scene, _) = Scene::moderated(version);
+        let eve = OTHERS[3];
+        let topic = |sender, topic: &str| setting(sender, "topic", json!({ "topic": topic }));
+        scene.remote(member(DAN, DAN, "join"));
+        scene.remote(member(eve, eve, "join"));
+        scene.remote(topic(ADMIN, "old"));
+        let levels = [(BOB, 50), (CARA, 60), (DAN, 50)];
+        let fork = scene.remote(scene.history.power_levels(ADMIN, &levels[..2]));
+        let cross = |scene: &mut Scene| {
+            scene.history.add(&[&fork], topic(BOB, "crossed"));
+            scene.history.append(scene.history.power_levels(BOB, &levels));
+            scene.history.append(member(DAN, eve, "leave"))
+        };
+        let early = is_first.then(|| cross(&mut scene));
+        let removal = match removal {
+            0 => member(ADMIN, BOB, "ban"),
+            1 => member(BOB, BOB, "leave"),
+            _ => scene.history.power_levels(ADMIN, &levels[1..2]),
+        };
+        let removal = scene.history.add(&[&fork], removal);
+        let mut ours = scene.history.append(member(ANN, ANN, "leave"));
+        scene.push(&[&removal, &ours]);
+        let theirs = early.unwrap_or_else(|| cross(&mut scene));
+        let restore = |scene: &mut Scene, after: &OwnedEventId| {
+            scene.history.add(&[after], member(ADMIN, BOB, "leave"));
+            scene.history.append(member(BOB, BOB, "join"));
+            scene.history.append(scene.history.power_levels(ADMIN, &levels[..2]))
+        };
+        if is_back == 1 {
+            ours = restore(&mut scene, &ours);
+        }
+        let merge = scene.history.add(&[&ours, &theirs], message(ADMIN, "merge"));
+        if is_back == 2 {
+            restore(&mut scene, &merge);
+            scene.history.append(scene.history.power_levels(BOB, &levels));
+            scene.history.append(member(DAN, eve, "ban"));
+            scene.history.append(topic(BOB, "back"));
+        }
+        let rejoin = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&rejoin));
+        assert_eq!(&scene.shown_state(), scene.history.state_after(&rejoin), "{case}");
+    }
 }
