@@ -99,7 +99,10 @@ local function cut_requests(name, server, now)
     if (cut_at[name] or 0) >= since then
         return
     end
-    if now >= since + FINISHING_S or not (server:get_stats()["last_chk"] or ""):match("refused") then
+    local stats = server:get_stats()
+    -- While a check is under way, which the star says, the last one's text is gone.
+    local refuses = (stats["last_chk"] or ""):match("refused") or stats["check_status"] == "* L4CON"
+    if now >= since + FINISHING_S or not refuses then
         cut_at[name] = now
         server:shut_sess()
     end

@@ -55,7 +55,8 @@ pub async fn join(
         return Ok(joining.await);
     }
     let (asking, logs) = (config.network("a starting node")?, config.log_addresses());
-    asking.terms().set_kin(network.terms().kin());
+    // Such a folder must hear the map of whichever log its plan names, to be refused if that is the server's.
+    asking.terms().set_kin(network.terms().kin().filter(|_| !note.is_unchecked_rehearsal()));
     let (ask, mut joining) = (|| ask_for_shunned(&asking, &logs, network), pin!(joining));
     while config.node.keeps_data() && (note.needs_map() || note.is_unchecked_rehearsal()) {
         match select_ok(logs.iter().map(|log| Box::pin(asking.call(log, Peek)))).await {

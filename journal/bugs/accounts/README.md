@@ -94,3 +94,8 @@
 | [Turning OAuth off stranded its sessions](turning-oauth-off-stranded-its-sessions.md) | Model-run test of a day with real clients | Fixed |
 | [An abandoned login made its device after that was deleted](an-abandoned-login-made-a-deleted-device.md) | Model-run test of recorded requests | Fixed |
 | [An account that was given back joined no default room](an-account-given-back-joined-no-default-room.md) | Model-run test of clients | Fixed |
+| [A limit showed whose an email address is](a-limit-showed-whose-an-address-is.md) | Model-run test of the fixes to access | Fixed |
+| [A refused notice undid a leave](a-refused-notice-undid-a-leave.md) | Model-run test of the fixes to access | Fixed |
+| [An address that 0.6.0 had stored was no longer found](a-stored-address-was-no-longer-found.md) | Model-run test of the fixes to access | Fixed |
+| [An admin could join the sender of notices to any room](an-admin-joined-the-server-to-a-room.md) | Model-run test of the fixes to access | Fixed |
+| [The finalize missed an address after a restore](the-finalize-missed-an-address.md) | Model-run test of the fixes to access | Fixed |

@@ -19,6 +19,9 @@ them. One list of repeatable requests now decides both the wait for the body and
 
 A request of over 31 KB is still not repeated. A larger buffer would be held by every parked poll.
 
+Our first fix read only the text of the last check, which HAProxy empties while the next is under way. CI showed that on a busy
+machine.
+
 ## Test
 
 `stopping_nodes_requests_are_cut.py` and `write_in_two_packets_is_not_repeated.py`, on HAProxy 2.6 and 3.2.

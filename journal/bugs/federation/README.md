@@ -143,3 +143,6 @@
 | [A server that was down for a week got nothing more](a-server-that-was-given-up-got-nothing-more.md) | Model-run test of connectors | Fixed |
 | [A silent partition counted as "nothing is redacted"](a-silent-partition-counted-as-unredacted.md) | Model-run test of connectors | Fixed |
 | [Devices were missed while a Synapse took us to be out of the room](a-silent-synapse-hides-devices.md) | Model-run test among real peers | Fixed |
+| [A banned user read what was written after a rejoin](a-banned-user-reads-after-a-rejoin.md) | Model-run test of the fixes to forks | Fixed |
+| [A rejoin brought back an older history visibility](a-rejoin-brings-back-an-older-visibility.md) | Model-run test of the fixes to forks | Fixed |
+| [The host of a rejoin lifted a ban through a puppet](a-rejoin-host-lifts-a-ban-through-a-puppet.md) | Model-run test of the fixes to forks | Fixed |

@@ -87,3 +87,4 @@
 | [A fetched message had the reader's present membership](fetched-history-had-the-present-membership.md) | Model-run test of late history | Fixed |
 | [The members at a `prev_batch` were missing after a gap](members-were-missing-at-a-gap.md) | Model-run test of late history | Fixed |
 | [A room at the greatest depth replayed its history](the-greatest-depth-replayed-history.md) | Model-run test of late history | Fixed |
+| [A purge without a cutoff still destroyed a newer message](an-old-floor-took-a-newer-message.md) | Model-run test of the fixes to forks | Fixed |

@@ -18,18 +18,18 @@ async def case() -> str | None:
         ann = await stage.user()
         room = await stage.room(ann)
         stuck, usual = [await imported(stage.session, stage.cluster, [stage.name(doomed=it) for _ in range(300)]) for it in (True, False)]
-        since = (await ann.sync())["next_batch"]
+        since = {it.user: (await it.insist("GET", "/sync"))["next_batch"] for it in stuck + usual}
         await stage.strike(3)
         await stage.restart_workers()
         await say(ann, room, "first")
 
         async def keep_asking(device: Device) -> None:
             for _ in range(20):
-                await device.call("GET", sync_path(since, 30_000))
+                await device.call("GET", sync_path(since[device.user], 30_000))
                 await asyncio.sleep(1)
 
         others = [keep_asking(it) for it in stuck if not CONTROL]
-        others += [timed(it.call("GET", sync_path(since)), n / 15) for n, it in enumerate(usual)]
+        others += [timed(it.call("GET", sync_path(since[it.user])), n / 15) for n, it in enumerate(usual)]
         tasks = list(map(asyncio.create_task, others))
         sent = await asyncio.gather(*(timed(ann.call("PUT", in_room(room, f"send/m.room.message/{n}"), {}), 1 + n) for n in range(10)))
         for task in tasks:
