@@ -4,7 +4,7 @@
 //! Each request is tried with the partitions full from its first write on, then from its second, and
 //! so on. That is a failpoint, which is changed from inside a process, so the server runs in this one.
 
-use std::{collections::BTreeSet, path::Path, pin::pin, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow};
 use clap::Parser;
@@ -16,6 +16,7 @@ use halyard_sim::{
 use serde_json::{Value, json};
 use tokio::{
     process::Command,
+    sync::mpsc,
     time::{sleep, timeout},
 };
 
@@ -146,25 +147,22 @@ async fn a_far_user_is_invited(
     taken: u32,
 ) -> Result<u16> {
     let (room, invitee) = (user.create_room(json!({})).await?, far.user(&format!("guest-{nth}")));
-    // A room's id has a sign before it, and nothing else that a path would escape.
-    let (mut asked, body) = (far.hold_answer(&room[1..]), json!({ "user_id": invitee }));
-    let path = format!("/rooms/{}/invite", escape(&room));
-    let mut inviting = pin!(post_until_full(user, &path, &body, taken));
-    let (reply, was_signed) = tokio::select! {
-        reply = &mut inviting => (reply?, false),
-        held = &mut asked => {
-            drop(held);
-            (inviting.await?, true)
+    let ((tell, mut told), named) = (mpsc::unbounded_channel(), invitee.clone());
+    far.put_behind(move |path, body| {
+        if String::from_utf8_lossy(body).contains(&named) {
+            _ = tell.send(path.to_owned());
         }
-    };
+        None
+    });
+    let path = format!("/rooms/{}", escape(&room));
+    let body = json!({ "user_id": invitee });
+    let reply = post_until_full(user, &format!("{path}/invite"), &body, taken).await?;
+    let was_signed = told.try_recv().is_ok();
     assert!(reply.status != 429 || !was_signed, "their server has an invite that got 429");
-    let is_withdrawn = || {
-        let is_hers =
-            |it: &Value| it["state_key"] == invitee && it["content"]["membership"] == "leave";
-        far.received_pdus().iter().any(|pdu| is_hers(&json!(pdu.json)))
-    };
-    while reply.status == 503 && was_signed && !is_withdrawn() {
-        sleep(Duration::from_millis(50)).await;
+    let is_held =
+        user.get(&format!("{path}/state/m.room.member/{}", escape(&invitee))).await.is_ok();
+    if was_signed && !is_held {
+        assert!(told.recv().await.context("a withdrawal")?.contains("/send/"));
     }
     Ok(reply.status)
 }

@@ -146,3 +146,4 @@
 | [A banned user read what was written after a rejoin](a-banned-user-reads-after-a-rejoin.md) | Model-run test of the fixes to forks | Fixed |
 | [A rejoin brought back an older history visibility](a-rejoin-brings-back-an-older-visibility.md) | Model-run test of the fixes to forks | Fixed |
 | [The host of a rejoin lifted a ban through a puppet](a-rejoin-host-lifts-a-ban-through-a-puppet.md) | Model-run test of the fixes to forks | Fixed |
+| [The host of a rejoin lifted a ban by the banned user's older rights](a-rejoin-host-lifts-a-ban-by-older-rights.md) | Model-run reading of the code | Fixed |

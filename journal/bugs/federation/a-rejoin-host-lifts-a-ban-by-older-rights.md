@@ -1,6 +1,6 @@
 # The host of a rejoin lifted a ban by the banned user's older rights
 
-Found while fixing [the puppet](a-rejoin-host-lifts-a-ban-through-a-puppet.md). Release 0.6.0 has it.
+Found by a model, while fixing [the puppet](a-rejoin-host-lifts-a-ban-through-a-puppet.md). Release 0.6.0 has it.
 
 ## How it showed
 
@@ -26,5 +26,5 @@ change of state. Such an event can still set a key that had no value. A room in 
 
 ## Tests
 
-`a_host_that_admits_a_ban_can_lift_it_by_an_event_that_cites_older_rights` and
+`a_host_that_admits_a_ban_cannot_lift_it_by_an_event_that_cites_older_rights` and
 `honest_changes_by_a_user_whose_removal_we_knew_uphold_nothing` in `crates/store/rooms/tests/rooms/rejoins.rs`.

@@ -349,7 +349,7 @@ fn a_removal_that_a_host_leaves_out_still_picks_the_readers() {
 
 /// The host's state follows Bob's ban or demotion, but has a change of his that cites his earlier rights.
 #[test]
-fn a_host_that_admits_a_ban_can_lift_it_by_an_event_that_cites_older_rights() {
+fn a_host_that_admits_a_ban_cannot_lift_it_by_an_event_that_cites_older_rights() {
     for (version, case) in iproduct!(VERSIONS, 0..4) {
         let (mut scene, _) = Scene::moderated(version.clone());
         let earlier = scene.remote(member(DAN, DAN, "join"));
