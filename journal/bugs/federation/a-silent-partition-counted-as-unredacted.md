@@ -24,5 +24,8 @@ A check holds for as long again as it took, at least 10 ms, and at most until a 
 A new event waits for a fence, and on a busy partition for a read, before it goes to another server. A request that needs a new connection is usually checked twice.
 A dead partition's events that were already in memory now wait for it.
 
+On a twelfth of lived-in Tern, the p99 of events to other servers was 217 to 218 ms with 0.6.0, and 244 to 246 ms with `814c75d3`, in three runs each of 90 s at the peak.
+That build has other fixes too, and we did not trace the difference to this one. The p99 of deliveries to devices was 49 to 51 ms and 49 to 54 ms, and every promise held.
+
 ## Test
 `fixed/federation/silent_partition_counts_as_unredacted.py`, `a_silent_partition_holds_back_only_its_events_and_their_receipts`, and the tests in `crates/federation/peers/src/clearance.rs`.
