@@ -264,6 +264,13 @@ async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
     }
     let (events, mail) = story.read().await?;
     ensure!(story.erased.are_all_in(&folder)?, "the search is blind");
+    // The week of a message for another server begins once its taking is stored, which is done every 2 s.
+    let far = remotes.get("far.test")?;
+    let is_mail = |edu: &&Value| edu["edu_type"] == "m.direct_to_device";
+    while far.received_edus().iter().filter(is_mail).count() < SIZES.len() {
+        sleep(POLL_INTERVAL).await;
+    }
+    sleep(Duration::from_secs(6)).await;
 
     for (day, (step, action)) in (1..).zip(CRASHES) {
         server.kill_all();
