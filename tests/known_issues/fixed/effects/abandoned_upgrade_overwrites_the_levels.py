@@ -16,8 +16,9 @@ from rig import proxied
 async def case() -> str | None:
     async with proxied(log=1, store=1) as (cluster, links), open_session() as session:
         slow, well = cluster.with_role("sync")
-        for upgrades_first in False, True:
-            ann = await Device.register(session, well.url, f"ann-{upgrades_first}".lower())
+        left = [True, False]
+        for nth in range(20):
+            ann, upgrades_first = await Device.register(session, well.url, f"ann{nth}"), left[-1]
             room = await ann.create_room()
             path = in_room(room, "state/m.room.power_levels")
             requests = [
@@ -28,7 +29,9 @@ async def case() -> str | None:
             await ann.at(slow.url).sync()
             links.set([slow], cluster.with_role("store"))
             if (await ann.at(slow.url).call(*first, patience=0.3)).status:
-                raise RuntimeError("the first request was answered")
+                # It got through, so nothing was abandoned.
+                links.heal()
+                continue
             slow.process.send_signal(signal.SIGSTOP)
             await ann.insist(*later)
             acknowledged = await ann.insist("GET", path)
@@ -37,7 +40,10 @@ async def case() -> str | None:
             await asyncio.sleep(6)
             if (levels := await ann.insist("GET", path)) != acknowledged:
                 return f"an abandoned {first[0]} has turned {acknowledged} into {levels}"
-        return None
+            left.pop()
+            if not left:
+                return None
+        raise RuntimeError("every first request was answered")
 
 
 run(case)
