@@ -43,7 +43,7 @@ struct Shared {
     /// How many have left the line behind the gate, and how many have joined it.
     line: [AtomicU64; 2],
     line_moved: Notify,
-    /// Is told how long writes wait here.
+    /// Is told how long writes wait here, unless they are only a burst.
     meter: Option<Arc<Meter>>,
 }
 
@@ -167,7 +167,7 @@ impl Shared {
     fn end_round(&self, in_line_since: Instant) -> bool {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         if let Some(meter) = &self.meter {
-            meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
+            meter.note_wait(now - in_line_since + queue.lasting_wait_of_writes(now));
         }
         queue.end_round(now);
         queue.pace.begins_probe(now)

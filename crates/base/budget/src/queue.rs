@@ -34,6 +34,8 @@ const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(100), 16);
 const DISPLACED_WITHIN: Duration = Duration::from_millis(50);
 /// The backlog stays short until nothing was refused for this long.
 const SHORT_FOR: Duration = Duration::from_secs(3);
+/// The usual backlog drains in this time on a node that is otherwise 60% busy.
+const LONGEST_BURST: Duration = Duration::from_secs(3);
 /// Each holds a connection.
 const MOST_WAITING: usize = 32_768;
 /// Of the lanes' recent work.
@@ -66,6 +68,8 @@ pub struct Queue {
 struct Lane {
     waiting: BTreeMap<(Instant, u64), Waiter>,
     waiting_work: f64,
+    /// When it was last empty.
+    in_use_since: Instant,
     /// The work that it has started over its weight. The lane with the least goes next.
     served: f64,
     /// About the work that it has started in the last [`MEMORY`].
@@ -85,7 +89,7 @@ impl Queue {
         let mut dice = StdRng::seed_from_u64(seed);
         let lanes = std::array::from_fn(|_| {
             let (waiting, waiting_work, served, recent, refusals) = Default::default();
-            Lane { waiting, waiting_work, served, recent, refusals }
+            Lane { waiting, waiting_work, in_use_since: now, served, recent, refusals }
         });
         let (pace, ranks) = (Pace::new(threads), Ranks::new(now, &mut dice));
         Self { pace, ranks, lanes, served: 0.0, arrivals: 0, faded_at: now, dice }
@@ -130,6 +134,9 @@ impl Queue {
             }
         }
         let lane = &mut self.lanes[nth];
+        if lane.waiting.is_empty() {
+            lane.in_use_since = now;
+        }
         lane.served = lane.served.max(self.served);
         lane.waiting_work += f64::from(claim.work);
         lane.waiting
@@ -154,9 +161,13 @@ impl Queue {
         self.ranks.charge(claim, work.into());
     }
 
-    /// For how long the next write has been due.
-    pub fn wait_of_writes(&self, now: Instant) -> Duration {
-        let next = self.lanes[0].waiting.first_key_value();
+    /// For how long the next write has been due, if that shows a lack of room. A burst's wait does not: it
+    /// was admitted on purpose, and is over before any work could be moved.
+    pub fn lasting_wait_of_writes(&self, now: Instant) -> Duration {
+        let lane = &self.lanes[0];
+        let is_lasting =
+            lane.refusals.any_within(SHORT_FOR, now) || now >= lane.in_use_since + LONGEST_BURST;
+        let next = lane.waiting.first_key_value().filter(|_| is_lasting);
         next.map_or(Duration::ZERO, |((due, _), _)| now.saturating_duration_since(*due))
     }
 

@@ -147,6 +147,21 @@ async fn a_failover_near_capacity_refuses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_admitted_burst_does_not_make_its_node_late_and_a_lasting_backlog_does() {
+    for (burst, then_per_s, is_late) in [(1000, 500, false), (1000, 990, true), (4000, 500, true)] {
+        let node = Node::behind(10 * MS);
+        let told = async |_| node.gate.0.queue.lock().lasting_wait_of_writes(Instant::now());
+        let (first, _, told) = tokio::join!(
+            join_all((0..burst).map(|nth| node.call(user(nth)))),
+            node.load(0..6, then_per_s),
+            node.each(0..6, 10, told),
+        );
+        assert!(burst > 1000 || first.iter().all(Result::is_ok));
+        assert_eq!(told.iter().max() >= Some(&halyard_health::LATE), is_late, "{told:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn writes_that_hang_on_a_dead_partition_hold_up_no_others() {
     let node = Node::behind(10 * MS);
     let hanging = node.offer(0..12, 900, user, async || sleep(10_000 * MS).await);
