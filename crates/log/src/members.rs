@@ -54,6 +54,7 @@ pub fn of(map: &ClusterMap) -> Members {
         wanted: map.log.replicas.iter().map(member).collect(),
         others: others.map(|(name, _)| member(name)).collect(),
         planned: map.log.replicas.iter().map(member).collect(),
+        lead_stays: true,
     }
 }
 

@@ -75,6 +75,7 @@ pub struct Links {
     upstream: RwLock<Upstream>,
     go_betweens: RwLock<Arc<[String]>>,
     to_log: Route,
+    to_logs_leader: Route,
     pub exchange: Exchange,
     pub outlet: crate::outlet::Outlet,
     partitions: PerPartition<PartitionRoutes>,
@@ -117,6 +118,7 @@ impl Links {
             configured_log: RwLock::new(seeds.log),
             go_betweens: RwLock::default(),
             to_log: Route::default(),
+            to_logs_leader: Route::default(),
             outlet: Default::default(),
             partitions: PerPartition::default(),
             budgets: Default::default(),
@@ -212,7 +214,7 @@ impl Links {
         message: impl Repeatable<T>,
     ) -> Result<T> {
         let members = || self.candidates(self.log_members(&self.map.borrow()));
-        Route::default()
+        self.to_logs_leader
             .ask(&self.network, Search::for_leader("the log"), members, message)
             .await
             .reply

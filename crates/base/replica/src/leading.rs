@@ -53,6 +53,8 @@ const SLOW_VOTE: Duration = Duration::from_secs(2);
 const CRIPPLING: Duration = Duration::from_millis(150);
 /// With waits this long, even a slow disk is a better leader.
 const FAILING: Duration = Duration::from_secs(1);
+/// A new leader of the log first meets all that waited for it, which would fill any other node too.
+const FIRST_RUSH: Duration = Duration::from_secs(10);
 const PROPOSALS_AT_ONCE: usize = 1024;
 
 /// How a replica would fare as a candidate.
@@ -250,7 +252,7 @@ async fn steer(
 ) -> io::Result<(ReplicaId, Fitness)> {
     let mut opening = replica.opening.subscribe();
     drop(opening.wait_for(Option::is_some).await);
-    let mut is_closing = false;
+    let (mut is_closing, rush_ends) = (false, Instant::now() + FIRST_RUSH);
     let mut ticks = TICKS_BETWEEN_STEPS;
     loop {
         tokio::select! {
@@ -271,7 +273,8 @@ async fn steer(
         }
         let trusted = probations.lock().trusted();
         let (step, fitness) =
-            possible_step(replica, stored.membership(), &members, reports, &trusted).await;
+            possible_step(replica, stored.membership(), &members, reports, &trusted, rush_ends)
+                .await;
         let change = match step {
             Some(Step::HandOver(successor)) => return Ok((successor, fitness)),
             _ if is_closing => {
@@ -301,7 +304,7 @@ fn preferred_without_room(
     members: &Members,
     reports: &Reports,
 ) -> Option<ReplicaId> {
-    let (me, preferred) = (replica.name(), &members.wanted.first()?.name);
+    let (me, preferred) = (replica.name(), members.preferred()?);
     let loads = reports.iter().map(|(name, report)| (name.as_str(), report.standing.load()));
     // Other groups' handovers only make this one wait for its turn, so none is booked here.
     let mut planner = Planner::default();
@@ -317,13 +320,15 @@ async fn possible_step(
     members: &Members,
     mut reports: Reports,
     trusted: &[ReplicaId],
+    rush_ends: Instant,
 ) -> (Option<Step>, Fitness) {
     let (me, mut slow, mut fit) = (replica.name(), None, Vec::new());
     let loads = reports.iter().map(|(name, report)| (name.clone(), report.standing.load()));
     let mut loads = BTreeMap::from_iter(loads);
     // The log's lead grows with its readers, so a follower's reading does not show that it would do better.
     let own = &mut loads.get_mut(me).expect("it has its own report").reading;
-    if replica.group == GroupId::LOG && own.is_full_of_work() && own.delay < CRIPPLING {
+    let bearable = if Instant::now() < rush_ends { FAILING } else { CRIPPLING };
+    if replica.group == GroupId::LOG && own.is_full_of_work() && own.delay < bearable {
         own.delay = Duration::ZERO;
     }
     let node_of = |id| members.locate(membership.get_node(&id).expect("a voter has a node"));
@@ -401,7 +406,8 @@ pub fn is_settled(replica: &Replica, raft: &Raft) -> bool {
     let membership = now.membership_config.membership();
     let answers = |id| replica.has_answered(&now, id, ANSWERS_WITHIN);
     let members = replica.members.borrow();
-    members.wanted.first().is_some_and(|first| first.name == replica.name())
+    members.wants(replica.name())
+        && members.preferred().is_none_or(|preferred| preferred == replica.name())
         && membership.get_joint_config().len() == 1
         && membership.voter_ids().count() == members.wanted.len()
         && membership.nodes().count() == members.wanted.len()

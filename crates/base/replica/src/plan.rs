@@ -104,7 +104,9 @@ impl Group<'_> {
             let applied = |it: &Report| it.history.as_ref()?.applied.map(|last| last.index);
             let is_behind = applied(report).map(|index| index + MAX_UNAPPLIED) < applied(own);
             // Every handover interrupts writes, so a second choice is not worth one.
-            let is_its_turn = rank == 0 && !is_behind && health.may_return(me, to, UNITS_OF_A_LEAD);
+            let is_preferred = self.members.preferred() == Some(to);
+            let is_its_turn =
+                is_preferred && !is_behind && health.may_return(me, to, UNITS_OF_A_LEAD);
             // A leader in doubt takes no writes, which outweighs any slowness.
             let adds_doubt = own.doubt.is_none() && report.doubt.is_some();
             let ends_doubt =
@@ -194,12 +196,13 @@ mod tests {
         leader: u64,
         loads: [Load; 3],
     ) -> Option<ReplicaId> {
-        successor_having_applied([1000; 3], planner, trusted, leader, loads)
+        successor_having_applied([1000; 3], |_| (), planner, trusted, leader, loads)
     }
 
     /// All hold the same entries.
     fn successor_having_applied(
         applied: [u64; 3],
+        change: fn(&mut Members),
         planner: &mut Planner,
         trusted: &[u64],
         leader: u64,
@@ -208,7 +211,9 @@ mod tests {
         let names = ["0", "1", "2"];
         let member = |id: u64| Member { name: id.to_string(), address: String::new() };
         let nodes = BTreeMap::from([0, 1, 2].map(|id| (id, member(id))));
-        let members = Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
+        let mut members =
+            Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
+        change(&mut members);
         let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
         let ready = Report { state: State::Ready, can_lead: true, ..Report::default() };
         let reports = (0..).zip(applied).map(|(id, applied_count): (u64, u64)| {
@@ -237,6 +242,22 @@ mod tests {
     }
 
     #[test]
+    fn a_lead_that_stays_leaves_only_a_node_that_is_slow_or_must_go() {
+        let successor = |change, leader, delays: [u32; 3]| {
+            let loads = delays.map(|ms| load(ms, 0.0, 0));
+            successor_having_applied([1000; 3], change, &mut Planner::default(), ALL, leader, loads)
+        };
+        let stays: fn(&mut Members) = |members| members.lead_stays = true;
+        assert_eq!([0, 1, 2].map(|leader| successor(stays, leader, [1; 3])), [None; 3]);
+        assert_eq!(successor(stays, 1, [40, 200, 1]), Some(2));
+        let is_drained = |members: &mut Members| {
+            members.lead_stays = true;
+            members.wanted.pop();
+        };
+        assert_eq!(successor(is_drained, 2, [1; 3]), Some(0));
+    }
+
+    #[test]
     fn probation_keeps_the_lead_from_a_node_unless_no_other_can_relieve_a_late_leader() {
         assert_eq!(successor_among(&[2], 1, [1, 1, 1]), None);
         assert_eq!(successor_among(&[2], 1, [1, 200, 1]), Some(2));
@@ -247,7 +268,7 @@ mod tests {
     fn a_replica_that_has_much_to_apply_gets_the_lead_only_if_no_other_can_take_it() {
         let successor = |leader, applied, delays: [u32; 3]| {
             let loads = delays.map(|ms| load(ms, 0.0, 0));
-            successor_having_applied(applied, &mut Planner::default(), ALL, leader, loads)
+            successor_having_applied(applied, |_| (), &mut Planner::default(), ALL, leader, loads)
         };
         assert_eq!(successor(1, [900, 1000, 1000], [1; 3]), None);
         assert_eq!(successor(1, [995, 1000, 1000], [1; 3]), Some(0));

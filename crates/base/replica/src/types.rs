@@ -44,9 +44,17 @@ pub struct Members {
     /// Named by something other than this disk. A group of one may have grown to them since the
     /// disk was copied, so it hears them before it starts.
     pub planned: Vec<Member>,
+    /// Whoever leads keeps the lead, unless it is slow or must go. For a group whose nodes have no other
+    /// leads to even out.
+    pub lead_stays: bool,
 }
 
 impl Members {
+    /// The member to which the lead goes back.
+    pub(crate) fn preferred(&self) -> Option<&str> {
+        self.wanted.first().filter(|_| !self.lead_stays).map(|first| first.name.as_str())
+    }
+
     pub(crate) fn wants(&self, name: &str) -> bool {
         self.wanted.iter().any(|member| member.name == name)
     }

@@ -24,12 +24,12 @@ async def main() -> list[str]:
         await site.listening()
         ann = await site.user("ann")
         room = await ann.create_room()
-        # The preferred leader, to which the lead would return.
-        first, second, _ = next(it["replicas"] for it in (await site.status())["groups"] if "log" in it["name"])
-        cut_off, is_over = second if CONTROL else first, asyncio.Event()
+        first = (await site.groups())["log"].leader
+        others = {"log-1", "log-2", "log-3"} - {first}
+        cut_off, is_over = {min(others) if CONTROL else first}, asyncio.Event()
 
         async def hang(call: web.Request) -> None:
-            if f"Credential={cut_off}/" in call.headers["Authorization"]:
+            if any(f"Credential={it}/" in call.headers["Authorization"] for it in cut_off):
                 await is_over.wait()
 
         def points() -> int:
@@ -44,11 +44,16 @@ async def main() -> list[str]:
         if not await eventually(has_gone_on, 90, 0.5):
             return ["the archive gets no more restore points"]
         is_over.set()
+        # The log's lead goes back only for a reason, so now the others lose the bucket.
+        cut_off, is_over = others, asyncio.Event()
 
         async def leads_again() -> bool:
+            await say(ann, room, "hello")
             return (await site.groups())["log"].leader == first
 
-        return ["the lead never returns"] * (not await eventually(leads_again, 120, 0.5))
+        has_returned = await eventually(leads_again, 120, 0.5)
+        is_over.set()
+        return ["the lead never returns"] * (not has_returned)
 
 
 run(main)

@@ -247,7 +247,7 @@ impl Cluster {
         Members {
             wanted: self.wanted.iter().copied().map(member).collect(),
             others: others.map(member).collect(),
-            planned: Vec::new(),
+            ..Members::default()
         }
     }
 

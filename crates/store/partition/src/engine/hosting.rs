@@ -169,6 +169,7 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
         wanted: replicas.iter().filter_map(member).collect(),
         others: others.filter_map(member).collect(),
         planned: replicas.iter().filter(|_| !may_be_alone).filter_map(member).collect(),
+        lead_stays: false,
     }
 }
 
