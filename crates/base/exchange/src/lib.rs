@@ -17,6 +17,7 @@
 //! Wants travel the other way, so a body goes only towards the workers that have a use for it, and
 //! the others get only a stub of its record.
 
+mod appends;
 mod hub;
 mod packets;
 mod parcels;
@@ -26,6 +27,7 @@ mod sifted;
 mod tail;
 mod uplink;
 
+pub use appends::{Append, Appends, LogLostCommits};
 pub use hub::{Action, Duty, Hub, LineId};
 pub use packets::{Answer, Down, Mark, Partitions, Refused, Run, Up, named_in};
 pub use parcels::{Share, WantChanges, Wanted};

@@ -6,13 +6,13 @@
 use std::{collections::VecDeque, mem::take, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use halyard_cluster::Cluster;
+use halyard_exchange::{Append, Appends, LogLostCommits};
 use halyard_model::{CommitNo, CommitRecord, Ordered, Parcel, PartitionId, Record};
 use halyard_replica::Generation;
 use tokio::task::JoinSet;
 
-const RECORDS_PER_APPEND_MAX: usize = 1024;
-const APPENDS_IN_FLIGHT: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Outbox {
@@ -23,14 +23,10 @@ pub struct Outbox {
     pub ordered: CommitNo,
     /// A record may be sent several times, and its parcels go only with the first.
     unordered: VecDeque<(CommitRecord, [Option<Parcel>; 2])>,
-    /// The newest commit that an append has carried.
-    sent: CommitNo,
-    /// Each starts from the first unordered commit, so they may overtake each other.
-    appending: JoinSet<Result<Arc<Ordered>, LogLostCommits>>,
+    appends: Appends,
+    /// Each with the log's answer, unless it failed.
+    appending: JoinSet<(Append, Option<Arc<Ordered>>)>,
 }
-
-/// The log ends before a commit that it had ordered, or in one that this leader does not hold.
-pub struct LogLostCommits;
 
 impl Outbox {
     pub fn new(
@@ -44,7 +40,7 @@ impl Outbox {
             partition,
             generation,
             ordered,
-            sent: ordered,
+            appends: Appends::default(),
             unordered: VecDeque::new(),
             appending: JoinSet::new(),
         }
@@ -62,31 +58,40 @@ impl Outbox {
             let (generation, id) = (self.generation, parcel.as_ref().map(|parcel| parcel.id));
             (CommitRecord { generation, parcel: id, ..record }, [parcel, outgoing])
         }));
-        let count = self.unordered.len().min(RECORDS_PER_APPEND_MAX);
-        let Some((newest, _)) = self.unordered.range(..count).next_back() else { return };
-        let newest = newest.commit;
-        if newest > self.sent && self.appending.len() < APPENDS_IN_FLIGHT {
-            fail::fail_point!("partition.replicated_not_ordered");
-            fail::fail_point!(&format!("partition.{}.replicated_not_ordered", self.partition.0));
-            self.sent = newest;
-            let records = self.unordered.range(..count).map(|(record, _)| record.clone()).collect();
-            let parcels =
-                self.unordered.range_mut(..count).flat_map(|it| take(&mut it.1)).flatten();
-            let (cluster, parcels) = (self.cluster.clone(), parcels.collect());
-            self.appending.spawn(append(cluster, self.partition, records, parcels));
-        }
+        let newest = self.unordered.back().map_or(self.ordered, |(record, _)| record.commit);
+        let Some(append) = self.appends.begin(self.ordered, newest) else { return };
+        fail::fail_point!("partition.replicated_not_ordered");
+        fail::fail_point!(&format!("partition.{}.replicated_not_ordered", self.partition.0));
+        let places = self.place_of(*append.commits.start())..=self.place_of(*append.commits.end());
+        let records = self.unordered.range(places.clone()).map(|it| Record::Commit(it.0.clone()));
+        let records = records.collect();
+        let parcels = self.unordered.range_mut(places).flat_map(|it| take(&mut it.1)).flatten();
+        let (cluster, partition) = (self.cluster.clone(), self.partition);
+        let mut asking = Box::pin(ask(cluster, partition, append, records, parcels.collect()));
+        // It joins the node's next ask here, since tasks may start in any order.
+        match asking.as_mut().now_or_never() {
+            Some(ended) => self.appending.spawn(std::future::ready(ended)),
+            None => self.appending.spawn(asking),
+        };
+    }
+
+    fn place_of(&self, unordered: CommitNo) -> usize {
+        (unordered.0 - self.ordered.next().0) as usize
     }
 
     /// Waits for the log to order more. `None` if nothing is waiting for it.
     pub async fn advance(&mut self) -> Option<Result<Arc<Ordered>, LogLostCommits>> {
         let ordered = loop {
-            match self.appending.join_next().await?.ok()? {
-                Ok(ordered) if ordered.commit <= self.ordered => self.send([]),
-                Ok(ordered) => break ordered,
-                Err(lost) => return Some(Err(lost)),
+            let (append, answer) = self.appending.join_next().await?.ok()?;
+            if let Err(lost) = self.appends.end(append, answer.as_ref().map(|it| it.commit)) {
+                return Some(Err(lost));
+            }
+            match answer {
+                Some(ordered) if ordered.commit > self.ordered => break ordered,
+                _ => self.send([]),
             }
         };
-        let place = (ordered.commit.0 - self.ordered.next().0) as usize;
+        let place = self.place_of(ordered.commit);
         if self.unordered.get(place).is_none_or(|(record, _)| record.hash != ordered.hash) {
             return Some(Err(LogLostCommits));
         }
@@ -99,24 +104,21 @@ impl Outbox {
     }
 }
 
-async fn append(
+async fn ask(
     cluster: Cluster,
     partition: PartitionId,
-    records: Vec<CommitRecord>,
-    mut parcels: Vec<Parcel>,
-) -> Result<Arc<Ordered>, LogLostCommits> {
-    let newest = records[records.len() - 1].commit;
-    loop {
-        match cluster
-            .append(records.iter().cloned().map(Record::Commit).collect(), take(&mut parcels))
-            .await
-        {
-            Ok(appended) => {
-                let ordered = appended[&partition].clone();
-                return if ordered.commit >= newest { Ok(ordered) } else { Err(LogLostCommits) };
+    append: Append,
+    records: Vec<Record>,
+    parcels: Vec<Parcel>,
+) -> (Append, Option<Arc<Ordered>>) {
+    match cluster.append(records, parcels).await {
+        Ok(appended) => (append, Some(appended[&partition].clone())),
+        Err(error) => {
+            if append.is_first {
+                tracing::warn!(%partition, %error, "commits are waiting for the log");
             }
-            Err(error) => tracing::warn!(%partition, %error, "commits are waiting for the log"),
+            tokio::time::sleep(RETRY_PAUSE).await;
+            (append, None)
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
     }
 }
