@@ -2,20 +2,22 @@
 //!
 //! It holds no text and no id. Those are read from the rows, for the few events that are shown.
 
-use std::{ops::Bound::Included, sync::LazyLock};
+use std::{hash::BuildHasher, ops::Bound::Included, sync::LazyLock};
 
 use halyard_history::Place;
 use halyard_model::{CommitNo, Event, TimelineEvent, Visibility};
 use halyard_protocol::search::{Key, Precedence};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::Value;
 use tantivy::{
     COLLECT_BLOCK_BUFFER_LEN, DocId, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument,
-    Term,
-    columnar::{Column, RowId},
+    TantivyError, Term,
+    columnar::{Cardinality, Column},
     query::RangeQuery,
     schema::{
-        FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TextFieldIndexing, TextOptions,
+        BytesOptions, FAST, Field, IndexRecordOption, NumericOptions, STORED, Schema,
+        TextFieldIndexing, TextOptions,
     },
     tokenizer::TokenizerManager,
 };
@@ -23,8 +25,11 @@ use tantivy::{
 use crate::words::Words;
 
 /// Raise it with any change of what an event becomes, tokens included. Older indexes are then made again.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 const TOKENIZER: &str = "words";
+/// Every document has one value in each. The last is the checksum of the others.
+const COLUMNS: [&str; 7] =
+    ["room", "commit", "index", "origin_server_ts", "sender", "traits", "sum"];
 
 pub const START: Place = Place { commit: CommitNo(0), index: i64::MIN };
 pub const END: Place = Place { commit: CommitNo(u64::MAX - 1), index: i64::MAX };
@@ -35,17 +40,15 @@ pub struct Fields {
     schema: Schema,
     pub text: Field,
     pub room: Field,
-    /// The room and the place, by which it is deleted. That of a room's mark is the room alone.
+    /// The room and the place, by which it is deleted.
     pub address: Field,
-    commit: Field,
-    index: Field,
-    origin_server_ts: Field,
-    sender: Field,
-    traits: Field,
+    /// As [`COLUMNS`] names them.
+    columns: [Field; COLUMNS.len()],
     /// Each user for whom the event's audience has an exception.
     pub exception: Field,
     /// Only the documents that hold rooms' marks have these.
     pub is_mark: Field,
+    pub marked_room: Field,
     pub mark: Field,
 }
 
@@ -53,17 +56,16 @@ pub static FIELDS: LazyLock<Fields> = LazyLock::new(|| {
     let words = TextFieldIndexing::default().set_tokenizer(TOKENIZER);
     let words = words.set_index_option(IndexRecordOption::WithFreqsAndPositions);
     let mut schema = Schema::builder();
+    // These keep no lengths.
+    let sought = || NumericOptions::default().set_indexed();
     Fields {
         text: schema.add_text_field("text", TextOptions::default().set_indexing_options(words)),
-        room: schema.add_u64_field("room", INDEXED | FAST),
-        address: schema.add_bytes_field("address", INDEXED),
-        commit: schema.add_u64_field("commit", FAST),
-        index: schema.add_i64_field("index", FAST),
-        origin_server_ts: schema.add_u64_field("origin_server_ts", FAST),
-        sender: schema.add_u64_field("sender", FAST),
-        traits: schema.add_u64_field("traits", FAST),
-        exception: schema.add_u64_field("exception", INDEXED),
-        is_mark: schema.add_bool_field("is_mark", INDEXED),
+        room: schema.add_u64_field("in_room", sought()),
+        address: schema.add_bytes_field("address", BytesOptions::default().set_indexed()),
+        columns: COLUMNS.map(|name| schema.add_u64_field(name, FAST)),
+        exception: schema.add_u64_field("exception", sought()),
+        is_mark: schema.add_bool_field("is_mark", sought()),
+        marked_room: schema.add_u64_field("marked_room", sought()),
         mark: schema.add_bytes_field("mark", STORED),
         schema: schema.build(),
     }
@@ -95,6 +97,32 @@ pub fn addressed(address: &[u8]) -> Term {
 pub fn all_upto(room: u64, last: Place) -> RangeQuery {
     let [first, last] = [START, last].map(|place| Included(addressed(&address(room, place))));
     RangeQuery::new(first, last)
+}
+
+type Values = [u64; COLUMNS.len() - 1];
+
+fn sum_of([room, commit, index, ts, sender, traits]: Values) -> u64 {
+    FxBuildHasher.hash_one((COLUMNS.len(), room, commit, index, ts, sender, traits))
+        & u64::from(u32::MAX)
+}
+
+fn with_values(values: Values) -> TantivyDocument {
+    let mut document = TantivyDocument::new();
+    for (column, value) in
+        FIELDS.columns.into_iter().zip(values.into_iter().chain([sum_of(values)]))
+    {
+        document.add_u64(column, value);
+    }
+    document
+}
+
+pub fn document_of_mark(room: u64, mark: &[u8]) -> TantivyDocument {
+    // With values for all documents, a column needs no table of those that have one, which no checksum would cover.
+    let mut document = with_values([room, 0, 0_i64.abs_diff(i64::MIN), 0, 0, 0]);
+    document.add_bool(FIELDS.is_mark, true);
+    document.add_u64(FIELDS.marked_room, room);
+    document.add_bytes(FIELDS.mark, mark);
+    document
 }
 
 /// The part of an event that can be searched.
@@ -139,15 +167,18 @@ impl Text {
         let (TimelineEvent { event, audience, .. }, Self { words, key, has_url }) = (shown, self);
         let is_sticky = event.sticky().is_some();
         let traits = Traits { key, visibility: audience.visibility, has_url, is_sticky };
-        let mut document = TantivyDocument::new();
+        let (index, sender) = (place.index.abs_diff(i64::MIN), hash(&event.sender));
+        let mut document = with_values([
+            room,
+            place.commit.0,
+            index,
+            event.origin_server_ts,
+            sender,
+            traits.packed(),
+        ]);
         document.add_text(FIELDS.text, words);
         document.add_u64(FIELDS.room, room);
         document.add_bytes(FIELDS.address, &address(room, place));
-        document.add_u64(FIELDS.commit, place.commit.0);
-        document.add_i64(FIELDS.index, place.index);
-        document.add_u64(FIELDS.origin_server_ts, event.origin_server_ts);
-        document.add_u64(FIELDS.sender, hash(&event.sender));
-        document.add_u64(FIELDS.traits, traits.packed());
         for (user, _) in &audience.exceptions {
             document.add_u64(FIELDS.exception, hash(user));
         }
@@ -205,48 +236,50 @@ pub const BLOCK: usize = COLLECT_BLOCK_BUFFER_LEN;
 
 /// Describes the events of one segment, which must have some.
 pub struct Columns {
-    unsigned: [Column<u64>; 5],
-    index: Column<i64>,
-    /// These hold the last block.
-    found: Vec<DocId>,
-    rows: Vec<RowId>,
-    values: [[u64; BLOCK]; 5],
-    indexes: [i64; BLOCK],
+    columns: Vec<Column<u64>>,
+    /// Those of the last block.
+    values: [[u64; BLOCK]; COLUMNS.len()],
 }
 
 impl Columns {
     pub fn of(segment: &SegmentReader) -> tantivy::Result<Self> {
-        let (columns, name) = (segment.fast_fields(), |field| FIELDS.schema.get_field_name(field));
-        let Fields { room, commit, origin_server_ts, sender, traits, index, .. } = *FIELDS;
-        let [a, b, c, d, e] =
-            [room, commit, origin_server_ts, sender, traits].map(|field| columns.u64(name(field)));
-        Ok(Self {
-            unsigned: [a?, b?, c?, d?, e?],
-            index: columns.i64(name(index))?,
-            found: Vec::new(),
-            rows: Vec::new(),
-            values: [[0; BLOCK]; 5],
-            indexes: [0; BLOCK],
-        })
+        let columns = tantivy::Result::<Vec<_>>::from_iter(
+            COLUMNS.map(|name| segment.fast_fields().u64(name)),
+        )?;
+        if columns.iter().any(|it| it.get_cardinality() != Cardinality::Full) {
+            return Err(damaged_column());
+        }
+        Ok(Self { columns, values: [[0; BLOCK]; COLUMNS.len()] })
     }
 
-    /// Reads each column for all of them at once. An event has one value in every column and a mark has none, so
-    /// all columns have the same rows.
-    pub fn describe<'a>(&'a mut self, events: &[DocId]) -> impl Iterator<Item = Described> + 'a {
-        let Self { unsigned, index, found, rows, values, indexes } = self;
-        found.clear();
-        rows.clear();
-        index.index.docids_to_rowids(events, found, rows);
-        assert_eq!(rows.len(), events.len(), "only events have words");
-        for (column, values) in unsigned.iter().zip(&mut *values) {
-            column.values.get_vals(rows, &mut values[..rows.len()]);
+    /// Reads each column for all of them at once. The disk may have changed any value, so each event's are checked.
+    pub fn describe<'a>(
+        &'a mut self,
+        events: &'a [DocId],
+    ) -> impl Iterator<Item = tantivy::Result<Described>> + 'a {
+        for (column, values) in self.columns.iter().zip(&mut self.values) {
+            column.values.get_vals(events, &mut values[..events.len()]);
         }
-        index.values.get_vals(rows, &mut indexes[..rows.len()]);
-        (0..rows.len()).map(|nth| {
-            let [room, commit, origin_server_ts, sender, traits] =
-                values.each_ref().map(|it| it[nth]);
-            let place = Place { commit: CommitNo(commit), index: indexes[nth] };
-            Described { room, place, origin_server_ts, sender, traits: Traits::unpacked(traits) }
+        (0..events.len()).map(|nth| {
+            let [values @ .., sum] = self.values.each_ref().map(|it| it[nth]);
+            if sum != sum_of(values) {
+                return Err(damaged_column());
+            }
+            let [room, commit, index, origin_server_ts, sender, traits] = values;
+            let place =
+                Place { commit: CommitNo(commit), index: i64::MIN.wrapping_add_unsigned(index) };
+            Ok(Described {
+                room,
+                place,
+                origin_server_ts,
+                sender,
+                traits: Traits::unpacked(traits),
+            })
         })
     }
+}
+
+#[cold]
+fn damaged_column() -> TantivyError {
+    TantivyError::InternalError("a column is damaged".into())
 }

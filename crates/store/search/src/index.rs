@@ -4,6 +4,7 @@
 //! in agreement. Anything that is wrong with the folder is cured by deleting it.
 
 use std::{
+    cell::Cell,
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -28,12 +29,21 @@ use tantivy::{
 
 use crate::{
     backlog::{Change, Mark},
-    document::{END, FIELDS, Text, VERSION, address, addressed, all_upto, hash, index_builder},
+    document::{
+        END, FIELDS, Text, VERSION, address, addressed, all_upto, document_of_mark, hash,
+        index_builder,
+    },
+    folder::{Damage, Folder},
 };
 
 pub const WRITER_BYTES: usize = 32 << 20;
 /// A merge holds up all of a store's other indexing, so larger segments stay as they are.
 const MOST_EVENTS_MERGED: usize = 250_000;
+/// Reading rows is quick, but their words are cut on another thread, for which a commit waits. So one room
+/// gets only so much text into an update, and less once all rooms have had their share.
+const TEXT_BYTES_A_ROOM: usize = 2 << 20;
+const TEXT_BYTES_AN_UPDATE: usize = 8 << 20;
+const TEXT_BYTES_A_LATE_ROOM: usize = 16 << 10;
 /// As often as a replica rewrites its rows.
 pub const SCRUB_PERIOD: Duration = DAY.saturating_mul(4);
 
@@ -43,6 +53,7 @@ type Marks = FxHashMap<OwnedRoomId, Mark>;
 #[derive(Clone)]
 pub struct Snapshot {
     pub searcher: tantivy::Searcher,
+    pub damage: Damage,
     marks: Arc<Marks>,
 }
 
@@ -67,6 +78,7 @@ pub struct Index {
     folder: PathBuf,
     index: tantivy::Index,
     reader: IndexReader,
+    damage: Damage,
     marks: Arc<Marks>,
     label: Label,
 }
@@ -83,22 +95,25 @@ impl Index {
         fs::create_dir_all(folder)?;
         let (epoch, era, position) = (log.epoch, log.era(), log.position);
         let label = Label { version: VERSION, epoch, era, position, scrubbed: WallTime::now() };
-        Self::new(folder, index_builder().create_in_dir(folder)?, label)
+        let files = Folder::open(folder)?;
+        Self::new(folder, &files, index_builder().open_or_create(files.clone())?, label)
     }
 
-    fn new(folder: &Path, index: tantivy::Index, label: Label) -> Result<Self> {
-        let reader = index.reader_builder().reload_policy(ReloadPolicy::Manual).try_into()?;
-        Ok(Self { folder: folder.into(), index, reader, marks: Arc::default(), label })
+    fn new(folder: &Path, files: &Folder, index: tantivy::Index, label: Label) -> Result<Self> {
+        let (searched, damage) =
+            (index_builder().open_or_create(files.for_searches())?, files.damage.clone());
+        let reader = searched.reader_builder().reload_policy(ReloadPolicy::Manual).try_into()?;
+        Ok(Self { folder: folder.into(), index, reader, damage, marks: Arc::default(), label })
     }
 
     fn reopen(folder: &Path, log: &Frontier) -> Result<Self> {
-        let index =
-            index_builder().open_or_create(tantivy::directory::MmapDirectory::open(folder)?)?;
+        let files = Folder::open(folder)?;
+        let index = index_builder().open_or_create(files.clone())?;
         let label = index.load_metas()?.payload.context("it is empty")?;
         let label: Label = serde_json::from_str(&label)?;
         ensure!(label.version == VERSION, "it is of another release");
         ensure!(index.validate_checksum()?.is_empty(), "it is damaged");
-        let mut opened = Self::new(folder, index, label)?;
+        let mut opened = Self::new(folder, &files, index, label)?;
         ensure!(opened.is_of(log), "it is of another history");
 
         let (searcher, marks) = (opened.reader.searcher(), Arc::make_mut(&mut opened.marks));
@@ -120,8 +135,16 @@ impl Index {
         epoch == log.epoch && position <= log.position && log.vouches_for(era, position)
     }
 
+    pub fn is_damaged(&self) -> bool {
+        self.damage.is_known()
+    }
+
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { searcher: self.reader.searcher(), marks: self.marks.clone() }
+        Snapshot {
+            searcher: self.reader.searcher(),
+            damage: self.damage.clone(),
+            marks: self.marks.clone(),
+        }
     }
 
     pub fn rooms(&self) -> usize {
@@ -135,7 +158,7 @@ impl Index {
 
     /// `view` must be of a log that the index [is of](Self::is_of).
     pub fn update<'a>(&'a mut self, view: &'a View) -> Update<'a> {
-        Update { index: self, view, writer: None, marks: Vec::new() }
+        Update { index: self, view, writer: None, marks: Vec::new(), text_bytes: 0 }
     }
 
     fn writer(&self) -> Result<IndexWriter> {
@@ -186,7 +209,11 @@ impl Index {
 }
 
 pub fn delete(folder: &Path) -> std::io::Result<()> {
-    if folder.exists() { fs::remove_dir_all(folder) } else { Ok(()) }
+    match folder.symlink_metadata() {
+        Ok(found) if found.is_dir() => fs::remove_dir_all(folder),
+        Ok(_) => fs::remove_file(folder),
+        Err(_) => Ok(()),
+    }
 }
 
 /// Changes that take effect together, or not at all.
@@ -196,6 +223,7 @@ pub struct Update<'a> {
     /// Its threads and memory are taken only once there is something to write.
     writer: Option<IndexWriter>,
     marks: Vec<(OwnedRoomId, Option<Mark>)>,
+    text_bytes: usize,
 }
 
 impl Update<'_> {
@@ -217,11 +245,21 @@ impl Update<'_> {
         }
         let before = known.unwrap_or_else(|| Mark::new(view));
         let (mut mark, mut outcome) = (before, Ok(()));
-        let is_whole = mark.follow(view, id, has_time, |change| {
-            if outcome.is_ok() {
-                outcome = self.apply(room, change);
-            }
-        });
+        let is_late = self.text_bytes >= TEXT_BYTES_AN_UPDATE;
+        let limit =
+            self.text_bytes + if is_late { TEXT_BYTES_A_LATE_ROOM } else { TEXT_BYTES_A_ROOM };
+        let has_space = Cell::new(true);
+        let is_whole = mark.follow(
+            view,
+            id,
+            || has_space.get() && has_time(),
+            |change| {
+                if outcome.is_ok() {
+                    outcome = self.apply(room, change);
+                }
+                has_space.set(self.text_bytes < limit);
+            },
+        );
         outcome?;
         if known.is_some() && mark.floor > before.floor {
             self.writer()?.delete_query(Box::new(all_upto(room, mark.floor)))?;
@@ -239,6 +277,7 @@ impl Update<'_> {
             }
             Change::Listed(place, shown) => {
                 if let Some(text) = Text::of(&shown.event) {
+                    self.text_bytes += text.words.len();
                     self.writer()?.add_document(text.into_document(room, place, &shown))?;
                     metrics::counter!("halyard_search_events_indexed_total").increment(1);
                 }
@@ -260,21 +299,18 @@ impl Update<'_> {
     }
 
     fn set_mark(&mut self, room: &RoomId, mark: Option<Mark>) -> Result<()> {
-        let (writer, address) = (self.writer()?, hash(room).to_be_bytes());
-        writer.delete_term(addressed(&address));
+        let writer = self.writer()?;
+        writer.delete_term(Term::from_field_u64(FIELDS.marked_room, hash(room)));
         if let Some(mark) = mark {
-            let mut document = TantivyDocument::new();
-            document.add_bytes(FIELDS.address, &address);
-            document.add_bool(FIELDS.is_mark, true);
-            document.add_bytes(FIELDS.mark, &postcard::to_stdvec(&(room, mark))?);
-            writer.add_document(document)?;
+            writer
+                .add_document(document_of_mark(hash(room), &postcard::to_stdvec(&(room, mark))?))?;
         }
         self.marks.push((room.into(), mark));
         Ok(())
     }
 
     pub fn commit(self) -> Result<()> {
-        let Self { index, view, writer: Some(writer), marks } = self else { return Ok(()) };
+        let Self { index, view, writer: Some(writer), marks, .. } = self else { return Ok(()) };
         view.require_exact()?;
         (index.label.era, index.label.position) = (view.horizon.era, view.horizon.position);
         index.commit(writer)?;

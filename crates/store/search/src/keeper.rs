@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use halyard_cluster::Cluster;
 use halyard_model::{CommitNo, Frontier, Horizon, PartitionId};
 use halyard_partition::{Store, View};
@@ -74,10 +74,11 @@ impl Shelf {
 }
 
 impl Slot {
-    /// `None` until the keeper has seen that the index is of this reader's history.
+    /// `None` until the keeper has seen that the index is of this reader's history, and while it is damaged.
     pub fn index_for(&self, horizon: &Horizon) -> Option<Snapshot> {
         let (snapshot, log) = self.index.borrow().clone()?;
-        log.vouches_for(horizon.era, horizon.position).then_some(snapshot)
+        let is_sound = !snapshot.damage.is_known();
+        (is_sound && log.vouches_for(horizon.era, horizon.position)).then_some(snapshot)
     }
 }
 
@@ -89,6 +90,8 @@ pub struct Upkeep {
     /// The commit at which the last sweep began, and when.
     swept: Option<(CommitNo, WallTime)>,
     short_of_room_since: Option<WallTime>,
+    /// After a failure it has no index, and makes none until then.
+    paused_until: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -109,12 +112,14 @@ impl Upkeep {
         };
         let commits = newest.0.saturating_sub(swept.0);
         commits >= COMMITS_A_SWEEP + COMMITS_A_ROOM * index.rooms() as u64
+            || index.is_damaged()
             || commits > 0 && at.is_older_than(SWEEP_PERIOD)
             || index.may_be_scrubbed() && index.has_deletions()
     }
 
     /// Returns false if the disk has too little to spare.
     pub fn open(&mut self, folder: &Path, log: &Frontier, spare_bytes: u64) -> Result<bool> {
+        ensure!(!self.index.as_ref().is_some_and(Index::is_damaged), "it is damaged");
         if self.index.as_ref().is_none_or(|index| !index.is_of(log)) {
             *self = Self::default();
             self.index = Some(Index::open(folder, log)?);
@@ -249,11 +254,13 @@ impl Keeper {
         upkeep: &mut Upkeep,
         mut wishes: Option<BTreeSet<OwnedRoomId>>,
     ) -> Option<()> {
+        upkeep.paused_until.is_none_or(|until| until <= Instant::now()).then_some(())?;
         let log = self.cluster.frontier().await.ok()?;
         (partition.0 < log.map.partition_count()).then_some(())?;
         let view = self.store.view(partition, log.horizon(partition)).await.ok()?;
         (view.format() >= SINCE && view.require_exact().is_ok()).then_some(())?;
         let (folder, spare_bytes) = (self.folder_of(partition), self.disk.spare_bytes());
+        let was_damaged = upkeep.index.as_ref().is_some_and(Index::is_damaged);
         let (mut lent, vouching) = (take(upkeep), log.clone());
         let work = move || {
             let has_room = lent.open(&folder, &vouching, spare_bytes)?;
@@ -277,7 +284,8 @@ impl Keeper {
                 tracing::warn!(%partition, %error, "a search index has failed, and will be made again");
                 metrics::counter!("halyard_search_index_failures_total").increment(1);
                 self.discard(partition, slot).await;
-                tokio::time::sleep(erasure_wait(PAUSE_AFTER_FAILURE)).await;
+                upkeep.paused_until =
+                    (!was_damaged).then(|| Instant::now() + erasure_wait(PAUSE_AFTER_FAILURE));
                 None
             }
         }

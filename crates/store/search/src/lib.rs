@@ -13,10 +13,13 @@
 
 mod background;
 mod backlog;
+mod characters;
 mod document;
+mod folder;
 mod index;
 mod keeper;
 mod matching;
+mod places;
 mod serve;
 mod sight;
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, BinaryHeap},
 };
 
+use halyard_budget::contain;
 use halyard_history::Place;
 use halyard_model::{Error, Result};
 use halyard_partition::View;
@@ -51,7 +52,8 @@ pub struct Outcome {
     pub behind: Vec<OwnedRoomId>,
 }
 
-/// `index` must be no newer than the rows of `view`, though it may be newer than their horizon.
+/// `index` must be no newer than the rows of `view`, though it may be newer than their horizon. If it
+/// cannot be read, it is noted as damaged.
 pub fn search(view: &View, index: Option<&Snapshot>, query: &SearchRooms) -> Result<Outcome> {
     let no_word = || Error::invalid_param("`search_term` has no letter, digit or emoji");
     let sought = Sought::parse(&query.wanted.term).ok_or_else(no_word)?;
@@ -72,7 +74,9 @@ pub fn search(view: &View, index: Option<&Snapshot>, query: &SearchRooms) -> Res
 
     let mut search = Search::new(&sought, query, &rooms);
     if let Some(index) = index {
-        search.through(&index.searcher, Source::Index).map_err(failure)?;
+        // The engine can also meet a damaged column with a panic.
+        let read = contain("reading an index", || search.through(&index.searcher, Source::Index));
+        read.and_then(|it| it.map_err(failure)).inspect_err(|_| index.damage.note())?;
     }
     if !backlog.candidates.is_empty() {
         let recent = in_memory(backlog.candidates.into_values()).map_err(failure)?;
@@ -264,6 +268,7 @@ impl<'a> Search<'a> {
             && let count @ 1.. = matches.fill_buffer(&mut block)
         {
             for (event, &document) in columns.describe(&block[..count]).zip(&block) {
+                let event = event?;
                 last.take_if(|(id, _)| *id != event.room);
                 let (_, room) =
                     *last.get_or_insert_with(|| (event.room, self.rooms.get(&event.room)));

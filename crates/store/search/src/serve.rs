@@ -15,27 +15,25 @@ use halyard_protocol::{
     search::{Found, KeepIndex, SINCE, SearchRooms},
 };
 use halyard_replica::Disk;
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
     background::in_background,
     index::Snapshot,
     keeper::{Keeper, Shelf, Slot},
     matching::{Outcome, search},
+    places::SearchPlaces,
 };
 
 /// After this long the search goes to another replica, and later comes back.
 const LONGEST_WAIT_FOR_INDEX: Duration = Duration::from_secs(2);
 const TELL_OTHERS_EVERY: Duration = Duration::from_secs(60);
-const MOST_WAITING: usize = 1024;
 
 struct Searches {
     store: Store,
     cluster: Cluster,
     shelf: Arc<Shelf>,
-    admitted: Semaphore,
-    /// One for each core, and at least two, so that a long search does not hold up all others.
-    running: Arc<Semaphore>,
+    places: SearchPlaces,
 }
 
 /// Serves searches on a store, and keeps their indexes in its data folder.
@@ -46,8 +44,7 @@ pub fn start(store: Store, cluster: &Cluster, disk: &Disk, data_dir: &Path) {
         store: store.clone(),
         cluster: cluster.clone(),
         shelf: shelf.clone(),
-        admitted: Semaphore::new(MOST_WAITING),
-        running: Arc::new(Semaphore::new(cores.max(2))),
+        places: SearchPlaces::new(cores),
     });
     let told = shelf.clone();
     network.on(move |KeepIndex(partition)| {
@@ -72,8 +69,7 @@ pub fn start(store: Store, cluster: &Cluster, disk: &Disk, data_dir: &Path) {
 impl Searches {
     async fn answer(&self, read: Read<SearchRooms>) -> Result<Found, Declined> {
         let Read { partition, horizon, query, .. } = read;
-        let busy = |_| Declined::Failed(Error::Overloaded { retry_after_ms: 500 });
-        let _admitted = self.admitted.try_acquire().map_err(busy)?;
+        let _admitted = self.places.admit(&query.user).map_err(Declined::Failed)?;
         self.store.newest_commit(partition).ok_or(Declined::Elsewhere { leader: None })?;
         let (slot, query, began) = (self.shelf.slot(partition), Arc::new(query), Instant::now());
         self.tell_others(partition, &slot);
@@ -82,8 +78,11 @@ impl Searches {
             // In this order, so that the index is no newer than the rows.
             let index = slot.index_for(&horizon);
             let view = self.store.view(partition, horizon.clone()).await?;
-            let has_index = index.is_some();
+            let (has_index, damage) = (index.is_some(), index.as_ref().map(|it| it.damage.clone()));
             let outcome = self.run(view, index, query.clone()).await;
+            if outcome.is_err() && damage.is_some_and(|it| it.is_known()) {
+                continue;
+            }
             let Outcome { found, behind } = outcome.map_err(Declined::Failed)?;
             if !behind.is_empty() || !has_index {
                 self.shelf.wish(&slot, behind);
@@ -110,7 +109,7 @@ impl Searches {
         if view.format() < SINCE && view.upto() > CommitNo(0) {
             return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
         }
-        let running = self.running.clone().acquire_owned().await;
+        let running = self.places.run_for(&query.user).await?;
         let work = move || {
             let _running = running;
             let outcome = search(&view, index.as_ref(), &query);

@@ -1,6 +1,6 @@
 //! Searches of a partition in memory, judged by a plain reading of the room's timeline.
 
-use std::cell::Cell;
+use std::{cell::Cell, collections::BTreeSet, fs::File, os::unix::fs::FileExt};
 
 use halyard_graph::{
     StandardResolver,
@@ -242,7 +242,7 @@ fn however_far_the_index_has_come_a_search_finds_what_the_timeline_shows() {
 #[test]
 fn words_match_in_any_form_and_unspaced_scripts_by_any_part() {
     let mut scene = Scene::new();
-    let cases: [(&str, &[&str], &[&str]); 11] = [
+    let cases: [(&str, &[&str], &[&str]); 17] = [
         (
             "We deployed the Café's menu",
             &["DEPLOY", "deploying", "cafe", "menu we"],
@@ -270,6 +270,16 @@ fn words_match_in_any_form_and_unspaced_scripts_by_any_part() {
         ("IŞIK İzmir'de Đà Nẵng", &["ışık", "isik", "izmir", "da nang"], &["isk"]),
         ("مُحَمَّد שָׁלוֹם कुल", &["محمد", "محـمد", "שלום", "कुल"], &["محمود", "कल"]),
         ("done🎉", &["🎉", "done"], &["🎊"]),
+        ("a ⭐, ⏰ and 🆗 ⬆️⬆️", &["⭐", "⏰", "🆗", "⬆", "⬆️⬆️", "⭐️"], &["⌛ and", "ok"]),
+        ("from 🇸🇩🇪🇸", &["🇸🇩", "🇪🇸"], &["🇩🇪"]),
+        ("ㅋㅋㅋㅋㅠㅠ", &["ㅋㅋ", "ㅠㅠ"], &["큐"]),
+        (
+            "The Widget™ ships with Gadget℠",
+            &["widget", "Widget®", "\"widget ships\"", "gadget"],
+            &["widgettm"],
+        ),
+        ("Silben\u{AD}trennung 葛\u{E0100}城", &["silbentrennung", "葛城"], &["silben"]),
+        ("one pizza of 12\"", &["12\" pizza one"], &["\"pizza one\""]),
     ];
     let said = cases.map(|(body, ..)| scene.send(message(body)));
     for changes_indexed in [0, usize::MAX] {
@@ -359,6 +369,52 @@ fn an_index_that_is_damaged_or_of_another_history_is_made_again() {
         assert_eq!(scene.index.rooms(), usize::from(is_kept));
         assert_eq!(scene.find("hello"), [&*said]);
     }
+}
+
+#[test]
+fn whichever_bit_of_an_open_index_flips_a_search_is_right_or_notes_the_damage() {
+    let mut scene = Scene::new();
+    for nth in 0..600 {
+        scene.send(message(&format!("the word {nth} is {}rare", "very ".repeat(nth % 9))));
+    }
+    scene.follow(usize::MAX);
+    let (view, user) = (scene.view(), ruma::UserId::parse(ANN).unwrap());
+    let (rooms, wanted) =
+        (vec![scene.history.room.clone()], Wanted { limit: 5, ..wanted("\"the word\" rare") });
+    let query = SearchRooms { user, rooms, wanted };
+    let (right, mut noted) = (search(&view, None, &query).unwrap().found, BTreeSet::new());
+    for file in std::fs::read_dir(scene.folder.path()).unwrap().flatten().map(|it| it.path()) {
+        let bytes = std::fs::read(&file).unwrap();
+        for at in (0..bytes.len()).step_by(bytes.len() / 24 + 1) {
+            scene.reopen(log(0, scene.partition.position()));
+            let (index, opened) =
+                (scene.index.snapshot(), File::options().write(true).open(&file).unwrap());
+            opened.write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+            match search(&view, Some(&index), &query) {
+                Ok(outcome) => assert_eq!(outcome.found, right, "{file:?} at {at}"),
+                Err(_) => {
+                    assert!(scene.index.is_damaged(), "{file:?} at {at}");
+                    noted.insert(file.extension().unwrap().to_str().unwrap().to_owned());
+                }
+            }
+            opened.write_all_at(&[bytes[at]], at as u64).unwrap();
+        }
+    }
+    assert_eq!(Vec::from_iter(noted), ["fast", "idx", "pos", "term"]);
+}
+
+#[test]
+fn one_rooms_long_messages_take_several_updates() {
+    let (mut scene, body) = (Scene::new(), "\u{FDFA} ".repeat(15_000));
+    assert_eq!(crate::words::tokens(&body).len(), 15_000);
+    (0..40).for_each(|_| _ = scene.send(message(&format!("word{}", " ".repeat(60_000)))));
+    let view = scene.view();
+    for is_whole in [false, true] {
+        let mut update = scene.index.update(&view);
+        assert_eq!(update.follow(&scene.history.room, || true).unwrap(), is_whole);
+        update.commit().unwrap();
+    }
+    assert_eq!(scene.find("word").len(), 40);
 }
 
 #[test]

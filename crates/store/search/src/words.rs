@@ -15,29 +15,11 @@ use unicode_normalization::{
     char::{canonical_combining_class, is_combining_mark},
 };
 
+use crate::characters::{is_half_a_flag, normalized, stands_alone};
+
 /// Longer words are compared by this many of their first characters.
 const LONGEST_WORD: usize = 64;
 const MOST_HIGHLIGHTS: usize = 8;
-
-/// Whether it is a token by itself.
-fn stands_alone(character: char) -> bool {
-    let is_in_such_a_script = matches!(
-        character,
-        '\u{0E00}'..='\u{0EFF}' // Thai and Lao
-            | '\u{1000}'..='\u{109F}' // Myanmar
-            | '\u{1780}'..='\u{17FF}' // Khmer
-            | '\u{3005}'..='\u{9FFF}' // Kana and Han
-            | '\u{AC00}'..='\u{D7AF}' // Hangul, whose particles join their words
-            | '\u{F900}'..='\u{FAFF}' | '\u{20000}'..='\u{323AF}' // Rare Han
-    );
-    let is_emoji = matches!(character, '\u{2600}'..='\u{27BF}' | '\u{1F300}'..='\u{1FAFF}');
-    is_emoji || is_in_such_a_script && (character.is_alphanumeric() || is_combining_mark(character))
-}
-
-/// With full-width letters, half-width kana and ligatures in their usual forms.
-fn normalized(text: &str) -> Cow<'_, str> {
-    if text.is_ascii() { text.into() } else { String::from_iter(text.nfkc()).into() }
-}
 
 /// Their offsets are in the [`normalized`] text.
 pub fn tokens(text: &str) -> Vec<Token> {
@@ -47,9 +29,12 @@ pub fn tokens(text: &str) -> Vec<Token> {
     while let Some((from, first)) = characters.next() {
         let mut to = from + first.len_utf8();
         let compared = if stands_alone(first) {
+            if is_half_a_flag(first) {
+                to += characters.next_if(|it| is_half_a_flag(it.1)).map_or(0, |it| it.1.len_utf8());
+            }
             // No phrase runs over the end of a sentence.
             position += usize::from(end_of_lone.replace(to).is_some_and(|end| end < from));
-            first.to_string()
+            text[from..to].to_owned()
         } else if first.is_alphanumeric() {
             let goes_on = |(_, next): &(usize, char)| {
                 (next.is_alphanumeric() || !next.is_ascii() && is_combining_mark(*next))
@@ -114,10 +99,12 @@ impl Sought {
     /// A phrase is whatever is in double quotes or has no space in it. `None` if there is no word.
     pub fn parse(term: &str) -> Option<Self> {
         let mut typed = BTreeSet::new();
-        for (nth, part) in term.split(['"', '“', '”', '„']).enumerate() {
-            match nth % 2 {
-                0 => typed.extend(part.split_whitespace()),
-                _ => typed.extend([part.trim()]),
+        let parts = Vec::from_iter(term.split(['"', '“', '”', '„']));
+        for (nth, part) in parts.iter().enumerate() {
+            // A mark that is never closed, as in `12" pizza`, quotes nothing.
+            match nth % 2 == 1 && nth + 1 < parts.len() {
+                true => typed.extend([part.trim()]),
+                false => typed.extend(part.split_whitespace()),
             }
         }
         let phrase = |typed: &str| Phrase { typed: typed.into(), tokens: tokens(typed) };
