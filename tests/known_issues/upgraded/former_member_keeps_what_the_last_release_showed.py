@@ -6,6 +6,7 @@ message reaches b.test as history. The fault is that Bob can still read it after
 By default Bob is banned from a room with shared history, and the message is filed before his join. With `--kicked` the visibility is
 `joined`, and the message's parent cannot be fetched. With `--control`, b.test runs this build from the start.
 """
+# Also: --kicked
 
 import os
 import sys
@@ -29,6 +30,9 @@ async def case() -> str | None:
 
         async def is_out() -> bool:
             return await membership(bob, room, bob) in ("leave", "ban")
+
+        async def is_hidden() -> bool:
+            return not await has(bob, room, secret)
 
         async def is_fetched() -> bool:
             return secret in [it["event_id"] for it in await history(ann, room)]
@@ -68,8 +72,15 @@ async def case() -> str | None:
         assert await eventually(is_fetched, 120, 0.5)
 
         await upgrade_and_finalize(ours, new)
+        if not await eventually(is_hidden, 60, 0.5):
+            return "Bob reads a message that was written after he was put out"
         assert await has(ann, room, secret)
-        return "Bob reads a message that was written after he was put out" if await has(bob, room, secret) else None
+        if not KICKED:
+            await act(alice, room, "unban", bob)
+            await must_arrive(ann, room, await say(alice, room, "come back"))
+            await join(bob, room, "a.test")
+            assert await has(bob, room, secret), "a member reads all shared history"
+        return None
 
 
 main(case)

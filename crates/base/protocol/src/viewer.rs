@@ -148,7 +148,14 @@ impl Viewer<'_> {
         let known = self.upto(entry.cursor.position).memberships.len();
         let (earlier, later) = self.memberships.split_at(known);
         let after_commit = earlier.last().and_then(|change| change.value);
-        entry.event.audience.includes(self.user, after_commit, later.iter().any(is_join))
+        let audience = &entry.event.audience;
+        // Shared history has such an exception only if the event is listed before a stay that was over when it was written.
+        if audience.visibility == Visibility::Shared
+            && audience.at_event(self.user, None) == Some(Membership::Leave)
+        {
+            return self.memberships.last().is_some_and(is_join);
+        }
+        audience.includes(self.user, after_commit, later.iter().any(is_join))
     }
 
     pub fn can_see(self, entry: &Entry) -> bool {

@@ -8,7 +8,7 @@ use halyard_model::{
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use halyard_protocol::history::{AdmitReader, Forget, NoteKeyChange};
-use ruma::{OwnedEventId, RoomId, ServerName, UserId};
+use ruma::{OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
 
 use crate::{
     HistoryMemo, absences,
@@ -218,14 +218,28 @@ pub fn note_key_change(
 }
 
 pub fn admit_reader(txn: &mut Txn, AdmitReader { room, user, events }: AdmitReader) -> Result<()> {
-    let mut body = empty_body(txn, &room);
-    for (id, membership) in events {
-        body.redacted.extend(events::admit(txn, &room, &id, &user, membership));
+    admit_readers(
+        txn,
+        &room,
+        events.into_iter().map(|(id, membership)| (id, user.clone(), membership)),
+    );
+    Ok(())
+}
+
+/// Sets each user's membership at an event.
+pub fn admit_readers(
+    txn: &mut Txn,
+    room: &RoomId,
+    readers: impl Iterator<Item = (OwnedEventId, OwnedUserId, Membership)>,
+) {
+    let mut body = empty_body(txn, room);
+    for (id, user, membership) in readers {
+        body.redacted.extend(events::admit(txn, room, &id, &user, membership));
     }
+    body.redacted.dedup_by(|one, other| one.id == other.id);
     if !body.redacted.is_empty() {
         publish(txn, body.totals, body, Vec::new());
     }
-    Ok(())
 }
 
 pub fn forget(txn: &mut Txn, Forget { room, user }: Forget) -> Result<()> {

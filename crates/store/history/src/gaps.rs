@@ -36,6 +36,7 @@
 //! [depth]: https://spec.matrix.org/v1.16/server-server-api/#pdus
 
 mod dates;
+pub mod former_members;
 pub mod holes;
 pub mod migration;
 pub mod passing;

@@ -55,6 +55,7 @@ pub use erased_users::{erase as erase_user, hide_erased};
 pub use events::{Place, event_if_held, is_stored, sender_and_bytes, stored_event};
 pub use finding::{have_changed, set_listed, setting, unlist};
 pub use gaps::{
+    former_members,
     holes::{missing_depth, newest_missing, read as read_holes},
     migration::{Refiling, first_live_event, record_hole},
 };

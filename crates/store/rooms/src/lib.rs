@@ -9,6 +9,7 @@ mod commands;
 mod contested;
 mod creation;
 mod errands;
+mod former_members;
 mod gaps;
 mod handshakes;
 mod held;
@@ -58,6 +59,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     waiting::register(builder, &server);
     redacted_state::register(builder, &server);
     rejoins::register(builder, &server);
+    former_members::register(builder, &server);
     unsent::register(builder);
     let moved_to = server.clone();
     builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));

@@ -25,7 +25,8 @@ const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
     Table::new(TableNo::Departures).undoable();
 const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
     Table::new(TableNo::Causes).undoable();
-const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(TableNo::Doubts).undoable();
+pub const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> =
+    Table::new(TableNo::Doubts).undoable();
 const GROUNDS: Table<(OwnedRoomId, EventNo), Ground> = Table::new(TableNo::EventGrounds).undoable();
 const REVISITS: Table<(OwnedRoomId, EventNo, u32), Revisit> = Table::new(TableNo::Revisits);
 const OUTSETS: Table<(OwnedRoomId, EventNo), Outset> = Table::new(TableNo::Outsets);
