@@ -2,11 +2,12 @@
 //!
 //! Each query is a read-only transaction of its own, so none holds up Synapse or its vacuum for long.
 
+mod backend_key;
 pub mod postgres;
 mod row;
 mod sqlite;
 
-use std::{fs::File, path::PathBuf, sync::Arc, time::Instant};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -23,9 +24,6 @@ const OTHER_WRITERS: &str = "SELECT CAST(usename AS TEXT), count(*) FROM pg_stat
     WHERE datname = current_database() AND application_name <> $1
     AND COALESCE(backend_type, 'client backend') = 'client backend'
     AND has_table_privilege(usesysid, $2, 'INSERT') GROUP BY 1 ORDER BY 1";
-/// Of our own connection, in seconds.
-const AGE: &str = "SELECT CAST(extract(epoch FROM now() - backend_start) AS BIGINT)
-    FROM pg_stat_activity WHERE pid = pg_backend_pid()";
 
 #[derive(Clone)]
 pub enum Address {
@@ -47,21 +45,12 @@ pub struct Database {
     /// SQLite's file, opened to look for locks. Closing it would free our connections' own.
     probed: Mutex<Vec<File>>,
     report: Arc<Report>,
-    opened: Instant,
 }
 
 impl Database {
     pub fn new(whose: &'static str, address: Address, report: Arc<Report>) -> Self {
         let (idle, probed) = Default::default();
-        Self {
-            whose,
-            address,
-            idle,
-            turns: Semaphore::new(CONNECTIONS),
-            probed,
-            report,
-            opened: Instant::now(),
-        }
+        Self { whose, address, idle, turns: Semaphore::new(CONNECTIONS), probed, report }
     }
 
     pub fn may_have_workers(&self) -> bool {
@@ -70,23 +59,20 @@ impl Database {
 
     /// Describes who else has the database open and may write to `table`, however idle they are.
     pub async fn other_writers(&self, table: &str) -> Result<Vec<String>> {
-        let Address::Sqlite(path) = &self.address else {
-            let ours = [postgres::APPLICATION_NAME, table].map(Parameter::text);
-            let roles: Vec<(String, i64)> = self.rows(OTHER_WRITERS, &ours).await?;
-            let describe = |(role, count)| format!("{count} connections of the role {role}");
-            let pooler = self.is_pooled().await?.then(|| POOLER.into());
-            return Ok(roles.into_iter().map(describe).chain(pooler).collect());
+        let path = match &self.address {
+            Address::Sqlite(path) => path,
+            Address::Postgres(address) => {
+                let ours = [postgres::APPLICATION_NAME, table].map(Parameter::text);
+                let roles: Vec<(String, i64)> = self.rows(OTHER_WRITERS, &ours).await?;
+                let describe = |(role, count)| format!("{count} connections of the role {role}");
+                let pooler = address.is_of_a_pooler().await?.then(|| POOLER.into());
+                return Ok(roles.into_iter().map(describe).chain(pooler).collect());
+            }
         };
         let file = File::open(path).context("cannot open Synapse's database")?;
         let holder = sqlite::lock_holder(&file);
         self.probed.lock().push(file);
         Ok(Vec::from_iter(holder?))
-    }
-
-    /// A connection that is older than this run has been lent to it.
-    async fn is_pooled(&self) -> Result<bool> {
-        let age_s = self.number(AGE, &[]).await?;
-        Ok(age_s > self.opened.elapsed().as_secs() as i64 + 1)
     }
 
     /// A row that does not have the type `R` is reported by its first column, which must be no secret.

@@ -20,7 +20,7 @@ use tokio_postgres::{
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::{Cell, Parameter};
+use super::{Cell, Parameter, backend_key};
 use crate::settings::text;
 
 pub const APPLICATION_NAME: &str = "halyard";
@@ -79,6 +79,14 @@ impl Address {
         let (client, socket) = self.config.connect(self.tls.clone()).await?;
         tokio::spawn(socket);
         Ok(Connection(client))
+    }
+
+    /// PostgreSQL names the process that serves a new connection. A pooler has none for it yet, and makes a number up.
+    pub async fn is_of_a_pooler(&self) -> Result<bool> {
+        let mut connection = self.connect().await?;
+        let named = i64::from(backend_key::process_id(&connection.0).await?);
+        let serving = connection.query("SELECT pg_backend_pid()", &[]).await?.concat();
+        Ok(!matches!(serving[..], [Cell::Number(serving)] if serving == named))
     }
 }
 

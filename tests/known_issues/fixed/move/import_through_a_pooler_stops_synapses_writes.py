@@ -4,8 +4,6 @@ The pool is in transaction mode and has one connection, so Synapse gets the very
 Synapse from a last pass, which must be refused. With `--control` both connect to PostgreSQL itself.
 """
 
-import time
-
 from move_kit import CONTROL, Move, judge
 from pooling import start_pooler
 from rigs.synapse import start_postgres
@@ -23,8 +21,6 @@ def play(move: Move) -> object:
         status = move.ask(ann, "PUT", f"/rooms/{room}/send/m.room.message/{len(flags)}", {"msgtype": "m.text", "body": "hello"})[0]
         if (code, status) != (0, 200):
             return f"Synapse answers a message with {status}, after an import that said {said!r}"
-    # A pooler shows only by the age of its connection. last_pass_misses_a_young_pooler.py has the other case.
-    time.sleep(3)
     said = move.copy("--last", code=None)
     return f"a last pass beside the running Synapse said {said!r}" * ("is in use by" not in said)
 
