@@ -254,6 +254,7 @@ impl Node {
                     post,
                 )?;
                 let services = self.start_worker(cluster.clone(), feed, sign_on)?;
+                post.inspect(|post| post.serve_stores(&services));
                 halyard_sign_on::keep_asking(&services, site.as_ref(), &self.serving_clients);
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
                 let site = site.merge(halyard_email::routes(post).into_part(services.clone()));

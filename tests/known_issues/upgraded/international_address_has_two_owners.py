@@ -1,16 +1,19 @@
 """Both spellings of an international domain are one address, also if the last release stored it as it was typed.
 
 LAST_RELEASE names the last release. With `--control` this release stores it. With `--mixed` one label was typed in each form, and
-with `--invalid` the domain only looks like an international one. With `--wide` it has a full-width letter, which is a known issue.
+with `--invalid` the domain only looks like an international one. With `--wide` it has a full-width letter. Then its usual spelling
+is found only after the finalize.
 """
 # Also: --mixed
 # Also: --invalid
+# Also: --wide
 
 import os
 import sys
 
 from door_kit import log_in
 from ops import CONTROL, run, sites
+from promises.client import eventually
 
 SPELLINGS = ["ann@bücher.example", "ann@xn--bcher-kva.example"]
 if "--mixed" in sys.argv:
@@ -33,6 +36,15 @@ async def main() -> list[str]:
         site.start()
         await site.in_order()
         await site.listening()
+        if "--wide" in sys.argv:
+            if (await log_in(site, SPELLINGS[0])).status != 200 or (await site.admin("accounts", "add-email", "bob", SPELLINGS[0]))[0] == 0:
+                return ["it is not hers before the finalize"]
+            await site.admin("finalize")
+
+            async def is_found() -> bool:
+                return (await log_in(site, SPELLINGS[1])).status == 200
+
+            await eventually(is_found, 60)
         wrong = [f"{it} does not log her in" for it in SPELLINGS if (await log_in(site, it)).status != 200]
         wrong += [f"Bob is given {it}" for it in SPELLINGS if (await site.admin("accounts", "add-email", "bob", it))[0] == 0]
         await site.must("accounts", "remove-email", "ann", SPELLINGS[1])

@@ -9,6 +9,7 @@
 mod endpoints;
 mod letters;
 mod pacing;
+mod resets;
 mod settings;
 mod smtp;
 
@@ -17,7 +18,7 @@ use std::{net::IpAddr, sync::Arc, time::Duration};
 pub use endpoints::routes;
 use halyard_account_api::{
     addresses,
-    mailed::{Grant, Leave, Reset, Validation},
+    mailed::{Grant, Leave, Validation},
 };
 use halyard_cluster::Cluster;
 use halyard_http::{Ctx, Services};
@@ -26,10 +27,7 @@ use halyard_protocol::email::{Address, spent_link};
 use ruma::ServerName;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
-use tokio::{
-    sync::Semaphore,
-    time::{sleep, timeout},
-};
+use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{letters::Letter, pacing::Pacer, smtp::Smtp};
 
@@ -38,8 +36,6 @@ pub const LINK_PATH: &str = "/_matrix/sign-on/mail";
 /// For each purpose, so that the time of one shows nothing of the other.
 const CONNECTIONS: usize = 8;
 const CLIENT_WAITS_FOR: Duration = Duration::from_secs(20);
-const RESET_TRIED_FOR: Duration = Duration::from_secs(300);
-const FIRST_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Purpose {
@@ -115,53 +111,26 @@ impl Post {
         if !self.pacer.admit(ctx, &request).await? {
             return Ok(());
         }
+        let client = request.client.map(|it| it.0);
         match request.purpose {
             Purpose::Add => {
-                let url = self.url(ctx, &request, Leave::ToAdd(request.address.clone()));
+                let url = self.url(ctx, client, Leave::ToAdd(request.address.clone()));
                 let letter = letters::to_add(&ctx.server_name, &url);
                 let sending = self.send(ctx, Purpose::Add, &request.address, &letter);
                 let late = |_| Err(smtp::unreachable());
                 timeout(CLIENT_WAITS_FOR, sending).await.unwrap_or_else(late)?;
-                self.pacer.note_sent(ctx, &request).await;
             }
-            Purpose::Reset => {
-                // Whether or not a mail follows, or a repeat would show that by meeting the limit.
-                self.pacer.note_sent(ctx, &request).await;
-                ctx.cluster.network().spawn(self.keep_sending_reset(ctx.clone(), request));
-            }
+            Purpose::Reset => self.take_reset(ctx, (request.address.clone(), client)).await?,
         }
+        // Whether or not a reset's mail follows, or a repeat would show that by meeting the limit.
+        self.pacer.note_sent(ctx, &request).await;
         Ok(())
     }
 
-    fn url(&self, services: &Services, request: &Request, leave: Leave) -> String {
-        let link =
-            Link { grant: Grant::new(services, leave), client: request.client.map(|it| it.0) };
+    fn url(&self, services: &Services, client: Option<Validation>, leave: Leave) -> String {
+        let link = Link { grant: Grant::new(services, leave), client };
         let sealed = services.brief_seal().close(Link::PURPOSE, &link);
         format!("{}{LINK_PATH}?link={sealed}", self.public_url)
-    }
-
-    /// Nobody can be told of a failure, so this outlasts a failover or a restart of the mail server.
-    async fn keep_sending_reset(&self, ctx: Ctx, request: Request) {
-        let attempts = async {
-            let mut pause = FIRST_PAUSE;
-            while self.send_reset(&ctx, &request).await.is_err_and(|it| !it.is_refusal()) {
-                sleep(pause).await;
-                pause *= 2;
-            }
-        };
-        if timeout(RESET_TRIED_FOR, attempts).await.is_err() {
-            tracing::warn!("a mail to reset a password was given up");
-        }
-    }
-
-    async fn send_reset(&self, services: &Services, request: &Request) -> Result<()> {
-        let Some((to, reset)) = Reset::for_address(services, &request.address).await? else {
-            return Ok(());
-        };
-        let user = reset.user.clone();
-        let url = self.url(services, request, Leave::ToReset(reset));
-        let letter = letters::to_reset(&services.server_name, &user, &url);
-        self.send(services, Purpose::Reset, &to, &letter).await
     }
 
     async fn send(

@@ -6,12 +6,17 @@ use halyard_files::Turn;
 use halyard_model::{Error, Result};
 use halyard_protocol::email::Address;
 use lettre::{
-    AsyncSmtpTransport, AsyncTransport, Message, Tokio1Executor,
+    Message,
     message::{
         Mailbox,
         header::{ContentType, HeaderName, HeaderValue},
     },
-    transport::smtp::{authentication::Credentials, extension::ClientId},
+    transport::smtp::{
+        self,
+        authentication::{Credentials, DEFAULT_MECHANISMS},
+        client::{AsyncSmtpConnection, TlsParameters},
+        extension::ClientId,
+    },
 };
 use ruma::ServerName;
 use tokio::time::timeout;
@@ -21,12 +26,18 @@ use crate::{
     settings::{Security, Settings},
 };
 
-const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
-
-type Transport = AsyncSmtpTransport<Tokio1Executor>;
+const CONNECTED_WITHIN: Duration = Duration::from_secs(15);
+/// A server that is given up on may have taken the mail, which then comes twice. So RFC 5321 has a client wait this long.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(600);
+const PARTED_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Smtp {
-    transport: Transport,
+    server: (String, u16),
+    hello: ClientId,
+    /// From the first byte, or after the greeting.
+    tls: Option<TlsParameters>,
+    start_tls: Option<TlsParameters>,
+    credentials: Option<Credentials>,
     from: Mailbox,
 }
 
@@ -46,28 +57,53 @@ impl Smtp {
         password: Option<String>,
         server_name: &ServerName,
     ) -> anyhow::Result<Self> {
-        let mut builder = match settings.security {
-            Security::StartTls => Transport::starttls_relay(&settings.host)?,
-            Security::Tls => Transport::relay(&settings.host)?,
-            Security::None => Transport::builder_dangerous(&settings.host),
+        let encryption = || TlsParameters::new(settings.host.clone()).map(Some);
+        let (tls, start_tls) = match settings.security {
+            Security::StartTls => (None, encryption()?),
+            Security::Tls => (encryption()?, None),
+            Security::None => (None, None),
         };
-        if let Some((user, password)) = settings.user.clone().zip(password) {
-            builder = builder.credentials(Credentials::new(user, password));
+        let hello = match server_name.is_ip_literal() {
+            true => ClientId::default(),
+            false => ClientId::Domain(server_name.host().into()),
+        };
+        let credentials = settings.user.clone().zip(password).map(Credentials::from);
+        let server = (settings.host.clone(), settings.port());
+        Ok(Self { server, hello, tls, start_tls, credentials, from: settings.sender()? })
+    }
+
+    async fn connect(&self) -> Result<AsyncSmtpConnection, smtp::Error> {
+        let (server, tls) = (self.server.clone(), self.tls.clone());
+        let mut connection =
+            AsyncSmtpConnection::connect_tokio1(server, None, &self.hello, tls, None).await?;
+        if let Some(tls) = &self.start_tls {
+            connection.starttls(tls.clone(), &self.hello).await?;
         }
-        if !server_name.is_ip_literal() {
-            builder = builder.hello_name(ClientId::Domain(server_name.host().into()));
+        if let Some(credentials) = &self.credentials {
+            connection.auth(DEFAULT_MECHANISMS, credentials).await?;
         }
-        Ok(Self { transport: builder.port(settings.port()).build(), from: settings.sender()? })
+        Ok(connection)
+    }
+
+    /// The outer error is for a server that does not answer.
+    async fn hand_over(&self, message: Message) -> io::Result<Result<(), smtp::Error>> {
+        let mut connection = match timeout(CONNECTED_WITHIN, self.connect()).await? {
+            Ok(connection) => connection,
+            Err(error) => return Ok(Err(error)),
+        };
+        let sent =
+            timeout(CONFIRMED_WITHIN, connection.send(message.envelope(), &message.formatted()))
+                .await?;
+        _ = timeout(PARTED_WITHIN, connection.abort()).await;
+        Ok(sent.map(drop))
     }
 
     /// A refusal is final, and any other error is worth another attempt.
     pub async fn send(&self, to: &Address, letter: &Letter) -> Result<()> {
         let message = self.compose(to, letter)?;
-        let sending =
-            async { Turn::take("mail", "").await.unless_cut(self.transport.send(message)).await };
-        let sent = timeout(ANSWERED_WITHIN, sending).await.map_err(io::Error::from).flatten();
+        let sent = Turn::take("mail", "").await.unless_cut(self.hand_over(message)).await.flatten();
         let (outcome, cause, error) = match sent {
-            Ok(Ok(_)) => {
+            Ok(Ok(())) => {
                 count("sent");
                 return Ok(());
             }

@@ -4,9 +4,10 @@
 //! and the address names its [`Holder`]. It is the account's only while both name the same [`Listing`].
 //! So whatever cuts a change short, or restores only one of the two, opens no account.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use halyard_model::{Error, Format, Result, now_ms};
+use halyard_wire::Message;
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ use crate::{
 pub const SINCE: Format = Format(7);
 /// From then on, every store removes addresses [with a password](SetPassword::removes).
 pub const REMOVED_WITH_PASSWORD_SINCE: Format = Format(8);
+/// From then on, a store [keeps](KeepReset) each request for a reset.
+pub const KEEPS_RESETS_SINCE: Format = Format(8);
 /// How long an address counts as new.
 pub const NEW_FOR_DAYS: u64 = 30;
 /// For one account.
@@ -27,8 +30,20 @@ pub const MOST_ADDRESSES: usize = 20;
 /// A bare `name@domain` in lower case. It has no character that means anything in a header.
 ///
 /// The domain is in ASCII, unless it has no such form, or release 0.6.0 stored it as it was typed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Address(String);
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Address {
+    text: String,
+    /// How it has just been typed, which is how release 0.6.0 would have stored it.
+    #[serde(skip)]
+    typed: Option<String>,
+}
+
+impl PartialEq for Address {
+    fn eq(&self, other: &Self) -> bool {
+        self.text == other.text
+    }
+}
 
 impl Address {
     /// SMTP's limits.
@@ -40,8 +55,8 @@ impl Address {
     pub fn parse(typed: &str) -> Result<Self> {
         let text = typed.trim().to_lowercase();
         // A domain without an ASCII form has only one spelling.
-        let sound = in_ascii(&text).into_iter().chain([text]).find(|it| Self::is_sound(it));
-        sound.map(Self).ok_or_else(|| {
+        let sound = in_ascii(&text).into_iter().chain([text.clone()]).find(|it| Self::is_sound(it));
+        sound.map(|sound| Self { text: sound, typed: Some(text) }).ok_or_else(|| {
             Error::invalid_param("That is no email address, such as ann@example.org")
         })
     }
@@ -58,17 +73,17 @@ impl Address {
     }
 
     pub fn as_str(&self) -> &str {
-        &self.0
+        &self.text
     }
 
     /// For one that was stored, the form that [`Self::parse`] gives today.
     pub fn current(&self) -> Self {
-        Self::parse(&self.0).unwrap_or_else(|_| self.clone())
+        Self::parse(&self.text).unwrap_or_else(|_| self.clone())
     }
 
-    /// The other forms in which release 0.6.0 may have stored it, since each label has two.
+    /// The other forms in which release 0.6.0 may have stored it: as it was typed, or with either form of each label.
     pub fn earlier_spellings(&self) -> Vec<Self> {
-        let (name, domain) = self.0.split_once('@').unwrap_or_default();
+        let (name, domain) = self.text.split_once('@').unwrap_or_default();
         let mut domains = vec![Vec::new()];
         for label in domain.split('.') {
             let mut forms = vec![idna::domain_to_unicode(label).0];
@@ -82,15 +97,16 @@ impl Address {
             };
             domains = domains.iter().flat_map(longer).collect();
         }
-        let all = domains.into_iter().map(|labels| Self(format!("{name}@{}", labels.join("."))));
-        all.filter(|it| it != self).collect()
+        let all = domains.into_iter().map(|labels| format!("{name}@{}", labels.join(".")));
+        let all = BTreeSet::from_iter(all.chain(self.typed.clone())).into_iter();
+        all.filter(|it| *it != self.text).map(|text| Self { text, typed: None }).collect()
     }
 
     /// Matrix takes `ß` and `ss` for the same, which capitals make them. A mail server may not, so mail
     /// goes only to an address as it was confirmed, and never to another with its id. Domains that
     /// differ so can have different owners, and are kept apart.
     pub fn id(&self) -> AddressId {
-        let (name, domain) = self.0.split_once('@').unwrap_or((&self.0, ""));
+        let (name, domain) = self.text.split_once('@').unwrap_or((&self.text, ""));
         let name = name.to_uppercase().to_lowercase();
         AddressId(blake3::hash(format!("email {name}@{domain}").as_bytes()).to_string())
     }
@@ -118,7 +134,7 @@ fn is_dotted(text: &str, signs: &str) -> bool {
 
 impl fmt::Display for Address {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        self.0.fmt(out)
+        self.text.fmt(out)
     }
 }
 
@@ -223,7 +239,31 @@ request!(Command ResetPassword by user -> () {
     }
 });
 
+/// Has a sync node mail a reset, and another if that one stops first.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeepReset {
+    pub address: AddressId,
+    pub mail: MailReset,
+}
+request!(Command KeepReset by address -> ());
+
+/// From a store to a sync node, which replies within seconds whether it is done with it. A repeat sends nothing more.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MailReset {
+    pub id: u128,
+    /// Only sync nodes can read it.
+    pub sealed: String,
+    /// No attempt begins after this.
+    pub expires_ts: u64,
+}
+
+impl Message for MailReset {
+    const NAME: &'static str = "email.MailReset";
+    type Reply = bool;
+}
+
 ordered!(ByKey: AddAddress, RemoveAddress, ResetPassword);
+ordered!(Adds: KeepReset);
 
 pub fn spent_link() -> Error {
     Error::forbidden("The link has expired, or has been used. Ask for a new one")

@@ -3,7 +3,7 @@
 //! Requests change only the account's row. Each change leaves a job, which looks at both rows and mends one.
 
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Format, Result};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     email::{
@@ -58,7 +58,11 @@ ordered!(ByState: SwapHolder, DropListing);
 
 pub fn register(builder: &mut Builder) {
     let of_closed = Migration::of_users("addresses-of-closed-accounts", remove_if_closed);
+    crate::reset_mails::register(builder);
     builder
+        .migration(
+            Migration::of_users("addresses-in-ascii", claim_in_ascii).in_background(Format(8)),
+        )
         .migration(of_closed.in_background(REMOVED_WITH_PASSWORD_SINCE))
         .query(find_older_than_password)
         .command(add)
@@ -110,6 +114,20 @@ fn remove_if_closed(txn: &mut Txn, user: &UserId, _: Option<()>) -> Result<Optio
     Ok(None)
 }
 
+/// An address that release 0.6.0 stored as it was typed keeps its row, and becomes the holder of its usual spelling too.
+fn claim_in_ascii(txn: &mut Txn, user: &UserId, _: Option<()>) -> Result<Option<()>> {
+    for address in listed(txn, user).into_iter().map(|it| it.address) {
+        settle_usual_spelling(txn, user, &address);
+    }
+    Ok(None)
+}
+
+fn settle_usual_spelling(txn: &mut Txn, user: &UserId, address: &Address) {
+    if address.current() != *address {
+        txn.enqueue(&SettleAddress(user.into(), address.current().id()));
+    }
+}
+
 type Found = (Vec<(OwnedUserId, Address)>, Option<OwnedUserId>);
 
 fn find_older_than_password(view: &View, query: FindOlderThanPassword) -> Result<Found> {
@@ -152,11 +170,12 @@ fn add(txn: &mut Txn, AddAddress { user, checked, listed }: AddAddress) -> Resul
 }
 
 fn remove(txn: &mut Txn, user: &UserId, id: AddressId) {
-    if LISTED.contains(txn, (user, id.as_ref())) {
+    if let Some(listed) = LISTED.get(txn, (user, id.as_ref())) {
         LISTED.delete(txn, (user, id.as_ref()));
         // A restore may have copied the row into a moment of an earlier format.
         if txn.format() >= SINCE {
             txn.enqueue(&SettleAddress(user.into(), id));
+            settle_usual_spelling(txn, user, &listed.address);
         }
     }
 }
@@ -186,7 +205,9 @@ async fn settle(cluster: &Cluster, SettleAddress(user, id): SettleAddress) -> Re
     let log = cluster.frontier().await?;
     let claim_of = async |user: OwnedUserId| -> Result<Option<Holder>> {
         let listed = cluster.read(&log, ListAddresses { user: user.clone() }).await?;
-        let found = listed.into_iter().find(|it| it.address.id() == id);
+        let found = listed
+            .into_iter()
+            .find(|it| [it.address.id(), it.address.current().id()].contains(&id));
         Ok(found.map(|it| Holder { user, listing: it.listing }))
     };
     let holder = cluster.read(&log, ReadHolder { id: id.clone() }).await?;

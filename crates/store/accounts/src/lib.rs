@@ -46,6 +46,7 @@ mod pushers;
 mod quota;
 mod registration_tokens;
 mod reports;
+mod reset_mails;
 mod retelling;
 mod room_settings;
 mod server_policy;

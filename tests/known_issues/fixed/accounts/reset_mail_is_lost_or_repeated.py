@@ -1,26 +1,35 @@
 """One request for a reset brings one mail (email.md). RFC 5321 has a client wait ten minutes for the answer to a mail's end.
 
-The mail server takes each mail, and says so 20 s later. With `--control` it says so at once.
+The mail server takes the mail, and says so 17 s later. Halyard must not hang up before that, since it would then send it again.
+With `--killed` the mail server is busy instead, until the node that took the request has been killed. With `--control` it is neither.
 """
+# Also: --killed
 
 import asyncio
+import contextlib
+import sys
 
 from cases import CONTROL, run
 from ops import sites
 from rigs.launch import next_address
 from warden_kit import soon
 
+KILLED = "--killed" in sys.argv and not CONTROL
+
 
 async def case() -> str | None:
-    mails = []
+    was_waited_for: list[bool] = []
+    is_busy = KILLED
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        writer.write(b"220 mail.test\r\n")
+        writer.write(b"421 busy\r\n" if is_busy else b"220 mail.test\r\n")
         while line := await reader.readline():
             if line.startswith(b"DATA"):
                 writer.write(b"354 go on\r\n")
-                mails.append(await reader.readuntil(b"\r\n.\r\n"))
-                await asyncio.sleep(0 if CONTROL else 20)
+                await reader.readuntil(b"\r\n.\r\n")
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(reader.read(), 0 if CONTROL or KILLED else 17)
+                was_waited_for.append(not reader.at_eof())
             writer.write(b"250 ok\r\n")
 
     host, port = next_address().split(":")
@@ -31,9 +40,14 @@ async def case() -> str | None:
         ann = await site.user("ann")
         await site.must("accounts", "add-email", "ann", "ann@mail.test")
         await ann.must("POST", "/account/password/email/requestToken", {"email": "ann@mail.test", "client_secret": "s", "send_attempt": 1})
-        if not await soon(lambda: mails, 60):
-            raise RuntimeError("no mail came")
-        return "one request has brought two mails" if await soon(lambda: len(mails) > 1, 40) else None
+        if KILLED:
+            site.kill("node-1")
+            is_busy = False
+            site.start()
+            await site.in_order()
+        if not await soon(lambda: was_waited_for, 90):
+            return "no mail comes"
+        return None if was_waited_for[0] else "Halyard gives up on a mail that the server has taken"
 
 
 run(case)
