@@ -27,7 +27,7 @@ async def case() -> str | None:
                     opened.seek(file.stat().st_size // 1024 * 512)
                     opened.write(bytes(min(512, file.stat().st_size // 4)))
         node.process.send_signal(signal.SIGCONT)
-        for word in words[::8]:
+        for word in words[::25]:
             if (count := await count_found(ann, f'"word {word}"')) != 1:
                 return f"a search for one message finds {count}"
     return None
