@@ -25,7 +25,10 @@ use tokio::{
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::sharing::{SHARE, Sharing};
+use crate::{
+    reach::request_is_cut_off,
+    sharing::{SHARE, Sharing},
+};
 
 const QUEUED_BYTES: usize = 32 << 20;
 static TO_NODE: Dialogue<Up, Down> = Dialogue::new("exchange.Node", QUEUED_BYTES);
@@ -61,6 +64,7 @@ struct State {
     sharers: Vec<(LineId, Line<WantChanges>)>,
     ended: Vec<LineId>,
     share_with: Option<Vec<String>>,
+    answered_at: Instant,
     has_stopped: bool,
 }
 
@@ -82,6 +86,7 @@ impl Exchange {
             sharers: Vec::new(),
             ended: Vec::new(),
             share_with: None,
+            answered_at: Instant::now(),
             has_stopped: false,
         });
         let (network, stirred, asks_sent) = (network.clone(), Notify::new(), Arc::default());
@@ -127,11 +132,16 @@ impl Exchange {
         mut parcels: Vec<Parcel>,
         take: impl Fn(&Answer) -> Option<T>,
     ) -> Result<T> {
-        let began = Instant::now();
+        // The feed watches over fences.
+        let (began, is_append) = (Instant::now(), !records.is_empty());
         loop {
             let (records, parcels) = (records.clone(), std::mem::take(&mut parcels));
             let answering = self.join_ask(|hub| hub.ask(records, parcels, now()))?;
-            let answer = answering.await.map_err(|_| Error::unavailable(STOPPING))?;
+            let answer = tokio::select! {
+                biased;
+                answer = answering => answer.map_err(|_| Error::unavailable(STOPPING))?,
+                error = request_is_cut_off(&self.0.network), if is_append => return Err(error),
+            };
             match take(&answer) {
                 Some(taken) => return Ok(taken),
                 None if began.elapsed() < GIVE_UP_AFTER - REFUSED_PAUSE => {
@@ -143,6 +153,11 @@ impl Exchange {
                 }
             }
         }
+    }
+
+    /// When the log last answered one of this node's asks.
+    pub(crate) fn answered_at(&self) -> Instant {
+        self.0.state.lock().answered_at
     }
 
     pub(crate) fn asks_sent(&self) -> Arc<AtomicU64> {
@@ -285,7 +300,11 @@ impl Exchange {
                         }
                     }
                     Action::Answered(answer) => {
-                        let callers = self.0.state.lock().callers.remove(&answer.number);
+                        let callers = {
+                            let state = &mut *self.0.state.lock();
+                            answer.mark.inspect(|_| state.answered_at = Instant::now());
+                            state.callers.remove(&answer.number)
+                        };
                         _ = callers.map(|(answered, _)| answered.send(Arc::new(answer)));
                     }
                 }

@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use halyard_exchange::{Duty, Mark, Run, Tail};
 use halyard_model::{Error, Frontier, Hint, Parcel, ParcelId, Position, Record, Result, Role};
 use parking_lot::Mutex;
@@ -15,17 +16,18 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
-use crate::{Cluster, Exchange, SharedTail};
+use crate::{Cluster, Exchange, SharedTail, reach::watch_reach};
 
 /// A feed that has had neither records nor an answer for this long is silent.
-const SILENT_AFTER: Duration = Duration::from_millis(1500);
+pub(crate) const SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// It is stalled only if this node has also run through its ready work so many times. An overloaded
 /// one may just not have read its packets, and to refuse all its polls would only add to its load.
 const LAST_TURNS: u32 = 10;
 const TURN: Duration = Duration::from_millis(50);
-/// A stall is often over in a moment, as when the log's machine hiccups. Most requests wait so long for that.
+/// A stall is often over in a moment, as when the log's machine hiccups. Most requests wait so long for
+/// that, unless this node is [cut off](crate::reach).
 const SHORT_STALL: Duration = Duration::from_secs(3);
-const STALLED_CHECK: Duration = Duration::from_millis(20);
+pub(crate) const STALLED_CHECK: Duration = Duration::from_millis(20);
 /// How long a request waits for a feed that is moving, but behind.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
 const AHEAD: &str = "the log has lost history that this node has served, as when its disks are \
@@ -117,6 +119,9 @@ impl Feed {
             tracing::warn!("waiting for the log");
         }
         feed.cluster.network().spawn(feed.clone().watch(tail));
+        if feed.cluster.node().roles.contains(&Role::Sync) {
+            feed.cluster.network().spawn(watch_reach(feed.cluster.clone()));
+        }
         feed
     }
 
@@ -166,7 +171,11 @@ impl Feed {
     async fn fence_after_stall(&self) -> Result<Arc<Frontier>> {
         if !self.is_ahead_of_log() {
             let deadline = *self.last_stall_began.lock() + SHORT_STALL;
-            _ = timeout_at(deadline, self.watch_stalled().wait_for(|stalled| !stalled)).await;
+            let mut stalled = self.watch_stalled();
+            tokio::select! {
+                _ = timeout_at(deadline, stalled.wait_for(|stalled| !stalled).map(drop)) => {}
+                () = self.cluster.network().until_cut_off() => {}
+            }
         }
         self.fresh_or_provisional().await
     }
@@ -224,7 +233,12 @@ impl Feed {
 
     /// Whether it has lost touch with the log, and is not just late.
     pub fn is_stalled(&self) -> bool {
-        *self.stalled.borrow() && self.is_silent()
+        *self.stalled.borrow() && self.is_out_of_touch()
+    }
+
+    /// A node that is cut off may still hear the feed, but passes no fence.
+    fn is_out_of_touch(&self) -> bool {
+        self.is_silent() || self.cluster.network().is_cut_off()
     }
 
     /// Whether it is stalled because the log lacks records that it has already passed on.
@@ -263,7 +277,10 @@ impl Feed {
 
     async fn report_stalls(&self) {
         loop {
-            until_stalled(|| self.silent_at()).await;
+            tokio::select! {
+                () = until_stalled(|| self.silent_at()) => {}
+                () = self.cluster.network().until_cut_off() => {}
+            }
             match self.is_ahead_of_log() {
                 true => tracing::warn!("{AHEAD}"),
                 false => {
@@ -273,7 +290,7 @@ impl Feed {
             metrics::counter!("halyard_feed_stalls_total").increment(1);
             *self.last_stall_began.lock() = Instant::now();
             self.stalled.send_replace(true);
-            while self.is_silent() {
+            while self.is_out_of_touch() {
                 sleep(STALLED_CHECK).await;
             }
             self.stalled.send_replace(false);
@@ -282,7 +299,7 @@ impl Feed {
     }
 }
 
-async fn until_stalled(silent_at: impl Fn() -> Instant) {
+pub(crate) async fn until_stalled(silent_at: impl Fn() -> Instant) {
     loop {
         let (due, mut turns) = (silent_at(), 0);
         sleep_until(due - TURN * LAST_TURNS).await;

@@ -21,6 +21,7 @@ mod outages;
 pub mod outlet;
 mod pauses;
 mod payers;
+mod reach;
 pub mod read_batches;
 mod reads;
 mod rounds;

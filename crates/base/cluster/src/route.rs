@@ -22,6 +22,7 @@ use self::{
 };
 use crate::{
     pauses::Pauses,
+    reach::request_is_cut_off,
     rounds::{Candidates, Path, Rounds},
 };
 
@@ -114,6 +115,7 @@ impl Route {
         let rounds = Rounds::new(network.address(), candidates);
         let is_heard = |to: &str| network.hears(to, lane);
         let mut now = Instant::now();
+        let began = now;
         let mut attempts = Attempts::new(&self.memory, search, rounds, is_heard, now);
         let (mut calls, mut _permit) = (FuturesUnordered::new(), None);
         loop {
@@ -146,6 +148,9 @@ impl Route {
                 biased;
                 Some(ended) = calls.next() => Some(ended),
                 given = waiting => { _permit = given; None }
+                error = request_is_cut_off(network), if needs_permit || now - began >= SILENCE => {
+                    return Answer { reply: Err(error), has_strays: true, is_shed: false };
+                }
             };
             now = Instant::now();
             let Some((path, reply)) = ended else {

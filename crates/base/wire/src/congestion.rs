@@ -41,7 +41,7 @@ pub struct Congestion {
     distance: Duration,
     /// The lesser counts, so that one stall changes nothing.
     last_trips: [Duration; 2],
-    measured: Instant,
+    measured: Option<Instant>,
     /// How many this end has open, and how many the other.
     connections: [u32; 2],
 }
@@ -50,7 +50,7 @@ impl Congestion {
     pub fn new(is_urgent: bool) -> Self {
         let (began, distance) = (Instant::now(), LONGEST_DISTANCE);
         let (last_trips, connections) = Default::default();
-        Self { is_urgent, began, to_echo: None, distance, last_trips, measured: began, connections }
+        Self { is_urgent, began, to_echo: None, distance, last_trips, measured: None, connections }
     }
 
     pub fn stamp(&mut self, connections: u32) -> Stamp {
@@ -68,7 +68,7 @@ impl Congestion {
         if let Some(echo) = stamp.echo {
             let trip = (now - self.began).saturating_sub(echo);
             self.distance = self.distance.min(trip);
-            (self.last_trips, self.measured) = ([self.last_trips[1], trip], now);
+            (self.last_trips, self.measured) = ([self.last_trips[1], trip], Some(now));
         }
     }
 
@@ -80,7 +80,7 @@ impl Congestion {
     pub fn slack(&self) -> Duration {
         let delay =
             self.last_trips[0].min(self.last_trips[1]).saturating_sub(self.distance + TOLERATED);
-        match delay.is_zero() || self.measured.elapsed() >= FORGOTTEN_AFTER {
+        match delay.is_zero() || self.round_trip().is_none() {
             true => Duration::ZERO,
             false => LONGEST_GAP.min(delay * GAP_PER_DELAY),
         }
@@ -88,7 +88,12 @@ impl Congestion {
 
     /// The latest, unless that is long ago.
     pub fn round_trip(&self) -> Option<Duration> {
-        (self.measured.elapsed() < FORGOTTEN_AFTER).then_some(self.last_trips[1])
+        (self.measured?.elapsed() < FORGOTTEN_AFTER).then_some(self.last_trips[1])
+    }
+
+    /// When a packet last showed that the other end had heard this one.
+    pub fn echoed_at(&self) -> Option<Instant> {
+        self.measured
     }
 }
 

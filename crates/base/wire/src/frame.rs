@@ -267,6 +267,10 @@ impl Outbox {
         self.queue.lock().congestion.round_trip()
     }
 
+    pub fn echoed_at(&self) -> Option<Instant> {
+        self.queue.lock().congestion.echoed_at()
+    }
+
     pub fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
         let queued = &mut self.queue.lock().frames;
         if queued.len() > bound {

@@ -15,7 +15,8 @@ use halyard_health::Meter;
 use halyard_schedule::Schedule;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::net::TcpListener;
+use serde::{Deserialize, Serialize};
+use tokio::{net::TcpListener, sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -43,6 +44,7 @@ struct Shared {
     bulk: Connections,
     may_reach: RwLock<Reach>,
     closed: CancellationToken,
+    is_cut_off: watch::Sender<bool>,
     schedule: Arc<Schedule>,
     meter: Arc<Meter>,
     meter_started: std::sync::Once,
@@ -50,6 +52,16 @@ struct Shared {
 
 type Reach = Box<dyn Fn(&str) -> bool + Send + Sync>;
 type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
+
+/// Only has a packet sent back. The refusal of a release that does not know it does that too.
+#[derive(Serialize, Deserialize)]
+struct Echo;
+
+impl Message for Echo {
+    const NAME: &'static str = "wire.Echo";
+    const LANE: Lane = Lane::Urgent;
+    type Reply = ();
+}
 
 enum Started {
     Local(LocalCall),
@@ -93,14 +105,16 @@ impl Network {
             bulk: Connections::default(),
             may_reach: RwLock::new(Box::new(|_| true)),
             closed: CancellationToken::new(),
+            is_cut_off: watch::Sender::new(false),
             meter,
             meter_started: std::sync::Once::new(),
             schedule: Arc::new(Schedule::new(
                 std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
-                tokio::time::Instant::now().into_std(),
+                Instant::now().into_std(),
             )),
         }));
         network.forward_for_others();
+        network.on(|Echo| async {});
         network
     }
 
@@ -232,6 +246,34 @@ impl Network {
     /// The last one to `address` in this lane, without the time that calls take, if it was lately heard.
     pub fn round_trip(&self, address: &str, lane: Lane) -> Option<Duration> {
         self.0.connections(lane).read().get(address)?.round_trip()
+    }
+
+    /// When a peer whose address passes last showed that it hears this node. Its just being heard is
+    /// not enough.
+    pub fn echoed_at(&self, counts: impl Fn(&str) -> bool) -> Option<Instant> {
+        let latest_in = |lane| {
+            let open = self.0.connections(lane).read();
+            open.iter().filter(|(to, _)| counts(to)).filter_map(|(_, it)| it.echoed_at()).max()
+        };
+        [Lane::Urgent, Lane::Quick, Lane::Bulk].into_iter().filter_map(latest_in).max()
+    }
+
+    /// Gives the node at `address` a reason to [show that](Self::echoed_at), which it may do after `patience`.
+    pub async fn echo(&self, address: &str, patience: Duration) {
+        _ = self.call_unless_silent(address, Echo, patience).await;
+    }
+
+    /// For whoever judges that no peer hears this node. Calls go on as ever.
+    pub fn set_cut_off(&self, is_cut_off: bool) {
+        self.0.is_cut_off.send_replace(is_cut_off);
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        *self.0.is_cut_off.borrow()
+    }
+
+    pub async fn until_cut_off(&self) {
+        drop(self.0.is_cut_off.subscribe().wait_for(|is_cut_off| *is_cut_off).await);
     }
 
     /// Has the node at `via` make [`Self::call_unless_silent`] on this one's behalf.

@@ -120,6 +120,10 @@ impl Connection {
         self.outbox.round_trip().filter(|_| is_established)
     }
 
+    pub fn echoed_at(&self) -> Option<Instant> {
+        self.outbox.echoed_at()
+    }
+
     pub fn send(
         self: Arc<Self>,
         method: u64,
