@@ -17,7 +17,7 @@ use halyard_exchange::{
     Action, Answer, Down, Duty, GIVE_UP_AFTER, Hub, LineId, Mark, SourceKind, Tail, Up, WantChanges,
 };
 use halyard_model::{Error, Parcel, Record, Result};
-use halyard_wire::{Dialogue, Line, Network};
+use halyard_wire::{Dialogue, Lane, Line, Network};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -225,7 +225,7 @@ impl Exchange {
 
     fn open(&self, id: LineId, address: &str, kind: SourceKind) -> Option<Line<Up>> {
         let dialogue = match kind {
-            SourceKind::Node => &TO_NODE,
+            SourceKind::Node | SourceKind::Feeder => &TO_NODE,
             SourceKind::Log => &TO_LOG,
             SourceKind::Quorum => &TO_QUORUM,
         };
@@ -269,7 +269,12 @@ impl Exchange {
                     greetings.extend(told.map(|told| (id, told)));
                 }
                 let network = &self.0.network;
-                state.hub.set_health(network.meter().read(), network.terms().format());
+                let mut reading = network.meter().read();
+                let trip = |leader| network.round_trip(leader, Lane::Urgent);
+                reading.links = reading
+                    .links
+                    .max(state.hub.feeders_source().and_then(trip).unwrap_or_default());
+                state.hub.set_health(reading, network.terms().format());
                 let actions = state.hub.poll(&tail.borrow_and_update(), now);
                 self.0.asks_sent.store(state.hub.asks_sent(), SeqCst);
                 let ended = std::mem::take(&mut state.ended);

@@ -13,6 +13,7 @@ use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Exchange, empty_tail,
+    exchange::now,
     rounds::Candidates,
     route::{Answer, Repeatable, Route, SILENCE, Search},
     topology::{self, LogUse, Upstream},
@@ -141,9 +142,8 @@ impl Links {
                     self.to_log.forget();
                 }
                 *self.go_betweens.write() = topology::go_betweens_for(map, &self.name, &self.node);
-                let sources =
-                    topology::sources(&new, &self.log_members(map), &self.go_betweens.read());
-                self.exchange.tell(|hub| hub.set_sources(sources));
+                let (log, go_betweens) = (self.log_members(map), self.go_betweens.read().clone());
+                self.exchange.tell(|hub| new.direct(hub, &log, &go_betweens, now()));
                 self.exchange.share_with(topology::takers_of_parcels(map));
             }
             *held = map.clone();

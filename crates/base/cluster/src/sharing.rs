@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use halyard_exchange::{Share, WantChanges, Wanted};
+use halyard_exchange::{Share, WantChanges, Wanted, count_left_out};
 use halyard_model::Parcel;
 use halyard_wire::{Dialogue, Line, Network};
 use parking_lot::Mutex;
@@ -51,7 +51,10 @@ impl Sharing {
             });
             let opened = opened.get_or_insert_with(|| open(&self.network, address));
             let parcels = share.for_one_that(opened.heard.lock().wanted.as_ref());
-            _ = opened.line.as_ref().filter(|_| !parcels.is_empty()).map(|line| line.say(parcels));
+            let count = parcels.len();
+            if count > 0 && opened.line.as_ref().is_none_or(|line| line.say(parcels).is_err()) {
+                count_left_out(count);
+            }
         }
     }
 }

@@ -16,6 +16,9 @@
 //! never reach the log: a store's relay hands them sideways, straight to the workers' top relays.
 //! Wants travel the other way, so a body goes only towards the workers that have a use for it, and
 //! the others get only a stub of its record.
+//!
+//! In a large cluster the log's leader sends the feed only to its followers, whose hubs pass it on as a
+//! relay's would. A stores' relay asks the leader itself, and takes the feed on a second line.
 
 mod appends;
 mod hub;
@@ -30,7 +33,7 @@ mod uplink;
 pub use appends::{Append, Appends, LogLostCommits};
 pub use hub::{Action, Duty, Hub, LineId};
 pub use packets::{Answer, Down, Mark, Partitions, Refused, Run, Up, named_in};
-pub use parcels::{Share, WantChanges, Wanted};
+pub use parcels::{Share, WantChanges, Wanted, count_left_out};
 pub use search::{Source, SourceKind};
 pub use tail::{Kept, Tail};
 pub use uplink::GIVE_UP_AFTER;

@@ -24,6 +24,28 @@ async fn the_log_survives_the_death_and_return_of_its_leader() {
 }
 
 #[tokio::test]
+async fn relays_that_followers_feed_miss_nothing_as_each_log_node_hangs_and_dies() {
+    let logs = ["log-1", "log-2", "log-3"];
+    let relays = ["relay-1", "relay-2", "relay-3", "relay-4", "relay-5", "relay-6", "relay-7"];
+    let mut cluster =
+        TestCluster::start(&[&logs[..], &relays, &["store-1", "sync-1"]].concat()).await;
+    let mut traffic = Traffic::new(&cluster).await;
+    for log in logs {
+        let paused = cluster.pause(log);
+        println!("{log} paused: {:?}", traffic.deliver(10).await);
+        drop(paused);
+        cluster.kill(log);
+        println!("{log} killed: {:?}", traffic.deliver(10).await);
+        cluster.launch(log);
+        cluster.node(log).await;
+    }
+    // The stores' relay has its answers from the leader, and its feed from another relay.
+    let (store, _) = cluster.node("store-1").await;
+    let fence = soon(store.fence()).await.unwrap();
+    assert!(fence.is_reached_by(&soon(store.frontier()).await.unwrap()));
+}
+
+#[tokio::test]
 async fn a_typing_notice_never_lands_over_a_later_one_under_any_leader() {
     let mut cluster = TestCluster::with_relays().await;
     let (worker, _) = cluster.node("sync-1").await;

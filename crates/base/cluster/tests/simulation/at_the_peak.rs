@@ -4,13 +4,15 @@
 
 use std::time::Duration;
 
+use halyard_model::Format;
+
 use crate::{
     SMALL,
     faults::Faults,
     judge::Judge,
     network::Time,
     prices::Prices,
-    world::{Shape, World},
+    world::{LOGS, Shape, World},
 };
 
 const MS: Duration = Duration::from_millis(1);
@@ -37,13 +39,21 @@ const PEAK: Shape = Shape {
 fn play(shape: Shape, faults: Faults, speed: fn(usize, Time) -> f64, seconds: u64) -> Judge {
     let mut world = World::new(shape, faults, 1);
     (world.network.loss, world.network.lag, world.speed) = (0.0, MS / 2, speed);
-    world.first_leader = Some(0);
+    world.next_leader = Some(0);
     let judge = world.play(Duration::from_secs(seconds));
     let (sending, copies) = ([0, 1, 2].map(|log| judge.percent_sending(log)), judge.copies());
     println!("{faults:?}: {judge}\n  {}", judge.stages);
     println!("  the log's nodes send for {sending:?}% of the time, {copies:.2} copies of a record");
-    println!("  {} moves", judge.steady_moves().count());
+    println!(
+        "  {} moves, {} of them below the log",
+        judge.steady_moves().count(),
+        moves_below_the_log(&judge)
+    );
     judge
+}
+
+fn moves_below_the_log(judge: &Judge) -> usize {
+    judge.steady_moves().filter(|(_, _, to)| *to >= LOGS).count()
 }
 
 fn even(_: usize, _: Time) -> f64 {
@@ -55,17 +65,35 @@ fn slow_leader(node: usize, at: Time) -> f64 {
 }
 
 #[test]
-fn a_node_pays_for_what_it_sends_and_a_slow_one_pays_more() {
-    let [usual, slow] = [even, slow_leader].map(|speed| play(PEAK, Faults::None, speed, 4));
-    assert!((5..100).contains(&usual.percent_sending(0)), "{usual}");
-    assert!(slow.percent_sending(0) > usual.percent_sending(0), "{slow}");
-    assert!(slow.stages.total(50) > usual.stages.total(50), "{slow}");
-    assert_eq!(usual.copies(), 1.0);
+fn the_leader_sends_each_record_once_and_to_its_followers_alone() {
+    let judge = play(PEAK, Faults::None, even, 4);
+    assert!((5..=20).contains(&judge.percent_sending(0)), "{judge}");
+    assert!(judge.wait_ms(99) <= 110 && judge.fetched == 0, "{judge}");
+    assert_eq!((judge.copies(), judge.steady_moves().count()), (1.0, 0));
+}
+
+#[test]
+fn a_leader_at_two_fifths_of_its_speed_keeps_up_unless_it_feeds_the_relays_itself() {
+    let judge = play(PEAK, Faults::None, slow_leader, 4);
+    assert!(judge.wait_ms(99) <= 150 && judge.steady_moves().count() == 0, "{judge}");
+    let before = play(Shape { format: Format(7), ..PEAK }, Faults::None, slow_leader, 4);
+    assert!(before.wait_ms(99) > 200, "{before}");
+}
+
+#[test]
+fn neither_a_stall_of_the_leader_nor_its_handovers_move_a_reader_from_its_relay() {
+    for faults in [Faults::StallingLeader, Faults::Handovers] {
+        let judge = play(PEAK, faults, slow_leader, 5);
+        assert!(judge.slowest_write >= 300 * MS, "no fault hit anything");
+        assert!(moves_below_the_log(&judge) == 0 && judge.fetched * 50 < judge.pushed, "{judge}");
+    }
 }
 
 #[test]
 #[ignore = "it prints a model's figures, and takes minutes"]
 fn where_the_time_goes() {
     play(TERN, Faults::None, even, 5);
-    play(TERN, Faults::None, slow_leader, 5);
+    for faults in [Faults::None, Faults::StallingLeader, Faults::Handovers] {
+        play(TERN, faults, slow_leader, 5);
+    }
 }

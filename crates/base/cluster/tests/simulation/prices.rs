@@ -58,6 +58,7 @@ pub type Senders = BTreeMap<usize, Time>;
 impl World {
     /// Returns when the packet has left. A node sends one at a time.
     pub fn pay(&mut self, node: usize, bytes: usize, bodies: usize) -> Time {
+        let node = self.network.machine_of(node);
         let Prices { packet, megabyte, body_bytes, .. } = self.shape.prices;
         let cost = packet + megabyte.mul_f64((bytes + bodies * body_bytes) as f64 / 1e6);
         let cost = cost.div_f64((self.speed)(node, self.now));
