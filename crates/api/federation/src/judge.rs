@@ -136,20 +136,30 @@ pub async fn judge_vouched(
     events: Vec<Box<RawValue>>,
     voucher: Voucher,
 ) -> Option<Verdicts> {
-    let (version, count) = (VERSIONS.get(&room)?, events.len());
+    // The store checks the version, so it may be read without a fence too.
+    let read = async || {
+        let query = ReadRoomVersion { room: room.clone() };
+        Box::pin(ctx.cluster.read(&ctx.feed.current(), query)).await.ok()?
+    };
+    let version = match VERSIONS.get(&room) {
+        Some(version) => version,
+        None => read().await?,
+    };
+    let count = events.len();
     let rules = rules_of(&version).ok()?;
     let events = ctx.peers.check_events(&room, &rules, events).await.settled().ok()?.passed;
     let is_own = |event: &Pdu| !event.fails_hash && event.sender.server_name() == origin;
     (events.len() == count && events.iter().all(is_own)).then_some(())?;
     let mut verdicts: Verdicts = events.iter().map(|it| (it.signed.id.clone(), Ok(()))).collect();
     let newest = events.last()?.signed.id.clone();
-    let command = command_for(ctx, origin, &room, version, events).await.ok()?;
+    let command = command_for(ctx, origin, &room, version.clone(), events).await.ok()?;
     let refuse = async || Err(Error::unavailable("the voucher was refused"));
     let Received::Done { rejected } =
         ctx.cluster.write_vouched(command, voucher, refuse).await.ok()?
     else {
         return None;
     };
+    VERSIONS.insert(room.clone(), version);
     mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
     note_rejections(&mut verdicts, origin, rejected);
     Some(verdicts)

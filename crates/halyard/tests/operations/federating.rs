@@ -196,6 +196,23 @@ async fn a_servers_message_passes_no_fence_and_still_a_paused_worker_heeds_its_d
 }
 
 #[tokio::test]
+async fn the_first_message_that_a_worker_gets_for_a_room_passes_no_fence_either() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let (far, site) = (&remotes.servers()[0], Site::among(&NODES, &remotes).await?);
+    let (ann, bob) = (site.homeserver.register("ann").await?, far.user("bob"));
+    let is_unfenced = async || {
+        let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+        far.join(&room, &bob).await?;
+        let id = far.build(&room, Draft::message(&bob, "hello")).await?;
+        far.deliver(&room, &[&id]).await?;
+        ann.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&id))).await?;
+        Ok(site.counted("sync-1", &["transactions_unfenced_total"]).await? > 0)
+    };
+    crate::site::eventually("a room's first message passes no fence", is_unfenced).await?;
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_denied_servers_message_is_hidden_until_it_is_admitted_and_sends_that_again() -> Result<()>
 {
     let remotes = Remotes::start(&["bad.test", "far.test"]).await?;
