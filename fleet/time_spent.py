@@ -21,10 +21,17 @@ DELIVERED = "all messages delivered"
 # The histograms whose means say what a message waits for.
 WAITS = {
     "halyard_partition_command_seconds": "a command, until it has a position",
+    "halyard_partition_entry_wait_seconds": "a command, until its entry",
+    "halyard_partition_entry_seconds": "an entry, until it is applied",
+    'halyard_exchange_gather_seconds{ask="commits"}': "commits, until they leave",
+    'halyard_exchange_answer_seconds{ask="commits"}': "commits, from then until the answer",
+    'halyard_exchange_gather_seconds{ask="fences"}': "fences, until they leave",
+    'halyard_exchange_answer_seconds{ask="fences"}': "fences, from then until the answer",
     "halyard_partition_query_seconds": "a query",
     "halyard_disk_sync_seconds": "a sync of the disk",
     "halyard_feed_lag_seconds": "a round trip to the log",
     "halyard_sync_wake_seconds": "from the feed to waking a poll",
+    "halyard_sync_answers_wait_seconds": "a woken poll, behind others",
     "halyard_queue_wait_seconds": "in a queue, if at all",
 }
 DELAY = "halyard_node_delay_seconds"
@@ -136,9 +143,10 @@ def waits(metrics: dict[str, Figures]) -> Iterator[str]:
     yield heading(["mean", "a second"])
     for role, figures in metrics.items():
         for kind, meaning in WAITS.items():
+            metric, brace, labels = kind.partition("{")
             seconds, count = (
-                sum(value for name, value in figures.items() if name.startswith(kind + part))
-                for part in ("_sum", "_count")
+                sum(value for name, value in figures.items() if name.startswith(start))
+                for start in (metric + part + brace + labels for part in ("_sum", "_count"))
             )
             if count:
                 yield row(f"{role}: {meaning}", [1000 * seconds / count, count])

@@ -63,6 +63,14 @@ impl Caller {
         }
     }
 
+    /// When another node's call arrived.
+    pub fn came(&self) -> Option<tokio::time::Instant> {
+        match self {
+            Self::Task(_) => None,
+            Self::Node { call, .. } => Some(call.started.into()),
+        }
+    }
+
     pub fn answer(self, outcome: Result<Paid>) {
         match (self, outcome) {
             (Self::Task(task), outcome) => drop(task.send(outcome)),

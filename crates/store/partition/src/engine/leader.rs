@@ -337,7 +337,14 @@ impl<'a> Leader<'a> {
                     ProposeError::Busy => "the group has too many proposals",
                     ProposeError::DiskFull => "the disk is full",
                 })?;
-            let accepted = pending.map(|accepted| accepted.ok()?.then_some(consequences));
+            let (proposed, waits) =
+                (Instant::now(), metrics::histogram!("halyard_partition_entry_wait_seconds"));
+            let replies = consequences.owed.iter().filter_map(|(_, owed)| owed.reply.as_ref());
+            replies.filter_map(|it| it.0.came()).for_each(|came| waits.record(proposed - came));
+            let accepted = pending.map(move |accepted| {
+                metrics::histogram!("halyard_partition_entry_seconds").record(proposed.elapsed());
+                accepted.ok()?.then_some(consequences)
+            });
             self.replicating.push_back(accepted.boxed());
         }
         Ok(())
