@@ -6,7 +6,7 @@ use halyard_cluster::{
     admin::{self, AuditAll, NoDiskWentBack},
     calls::{GetFrontier, Heartbeat, Petition, ReportLoss},
     frontiers::RenewFrontier,
-    shards,
+    room, shards,
 };
 use halyard_wire::{Message, Network};
 
@@ -52,6 +52,8 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
     serve(network, keeper, async |keeper, report| keeper.hear_warmth(report));
     serve(network, keeper, async |keeper, asked| keeper.limit_licence(asked));
+    let counting = leader.clone();
+    room::serve(network, move || counting.leadership().map(|_| counting.frontier().map.clone()));
     let own = leader.clone();
     shards::answer_format_6(network, move || own.frontier().map.clone());
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);

@@ -57,6 +57,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
         }
     });
     pass_up(cluster, async |cluster, report| cluster.pass_on_warmth(report).await);
+    pass_up(cluster, async |cluster, fills| cluster.pass_on_fills(fills).await);
     pass_up(cluster, async |cluster, asked| cluster.limit_licence(asked).await);
     let asking = cluster.clone();
     let ask = move |_| {

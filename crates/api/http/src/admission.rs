@@ -1,6 +1,6 @@
 //! What a request claims of the node.
 
-use std::{any::TypeId, time::Duration};
+use std::any::TypeId;
 
 use halyard_budget::{Access, Claim, Class, Principal, overloaded, work_of};
 use halyard_model::Result;
@@ -9,13 +9,10 @@ use ruma::api::client::{
     read_marker::set_read_marker, receipt::create_receipt, typing::create_typing_event,
 };
 
-use crate::{Connection, Incoming, Limiter, Services, shortcuts::is_frequent};
+use crate::{Connection, Incoming, Limiter, shortcuts::is_frequent};
 
 /// Even the longest message counts against its sender's rate as only a few requests.
 const WORK_PER_REQUEST: u32 = 4;
-
-/// After a restart. A client that is refused backs off, and would still be away when the devices are back.
-const WAIT_FOR_DEVICES: Duration = Duration::from_secs(20);
 
 /// The next one makes up for one that was refused.
 pub(crate) fn is_signal<R: 'static>() -> bool {
@@ -29,21 +26,33 @@ pub(crate) fn is_signal<R: 'static>() -> bool {
 
 impl Incoming {
     /// Waits to be let in at the node's gate.
-    pub(crate) async fn admit<R: 'static>(
-        &self,
-        services: &Services,
-        principal: Principal,
-    ) -> Result<()> {
-        if is_frequent::<R>() && !self.is_repeat {
-            let patience = if is_signal::<R>() { Duration::ZERO } else { WAIT_FOR_DEVICES };
-            self.unless_abandoned(services.worker.let_devices_return(patience).await?)?;
+    pub(crate) async fn admit<R: 'static>(&self, principal: Principal) -> Result<()> {
+        if self.needs_room::<R>() {
+            halyard_budget::check_room(self.class::<R>())?;
         }
-        let class = match self.access() {
+        self.admit_as(self.class::<R>(), principal).await
+    }
+
+    /// Waits until the cluster has room for it.
+    pub(crate) async fn take_room<R: 'static>(&self, sender: &str) -> Result<()> {
+        if !self.needs_room::<R>() {
+            return Ok(());
+        }
+        let (sender, class) = (Principal::named(sender), self.class::<R>());
+        self.unless_abandoned(halyard_budget::take_room(sender, class).await?)
+    }
+
+    /// Logins, keys and state are few, and much else waits for them.
+    fn needs_room<R: 'static>(&self) -> bool {
+        is_frequent::<R>() && !self.is_repeat
+    }
+
+    fn class<R: 'static>(&self) -> Class {
+        match self.access() {
             Access::Read => Class::Read,
             Access::Write if is_signal::<R>() => Class::Signal,
             Access::Write => Class::Write,
-        };
-        self.admit_as(class, principal).await
+        }
     }
 
     pub(crate) async fn admit_as(&self, class: Class, principal: Principal) -> Result<()> {

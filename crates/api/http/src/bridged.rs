@@ -37,7 +37,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
             .await?;
         let rate = acting.is_rate_limited().then_some(&services.write_limiter);
         let Acting { bridge, token, device, is_suspended } = acting;
-        incoming.admit::<R>(services, Principal::named(token.user.as_str())).await?;
+        incoming.admit::<R>(Principal::named(token.user.as_str())).await?;
         Ok(Self::with_share(
             services,
             Device { user: token.user, device, is_suspended },

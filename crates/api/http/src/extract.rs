@@ -278,7 +278,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
         let Ok(token) = incoming.access_token() else {
             return Box::pin(Self::of_bridge(services, incoming)).await;
         };
-        incoming.admit::<R>(services, Principal::named(token.hash)).await?;
+        incoming.admit::<R>(Principal::named(token.hash)).await?;
         let logouts =
             [TypeId::of::<logout::v3::Request>(), TypeId::of::<logout_all::v3::Request>()];
         let may_end_own_session = [
@@ -328,6 +328,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
         rate: Option<&Limiter>,
         incoming: Incoming,
     ) -> Result<Self> {
+        incoming.take_room::<R>(user.as_str()).await?;
         incoming.take_share(user.as_str(), rate).await?;
         if is_suspended && !crate::suspension::allows::<R>(&incoming.path_args) {
             return Err(Error::suspended());

@@ -22,7 +22,7 @@ impl Extract for Speaker {
         let Ok(token) = incoming.access_token() else {
             return Ok(Self(Box::pin(Client::of_bridge(services, incoming)).await?, Proof(None)));
         };
-        incoming.admit::<Request>(services, Principal::named(token.hash)).await?;
+        incoming.admit::<Request>(Principal::named(token.hash)).await?;
         let room = incoming.path_args.first().and_then(|room| <&RoomId>::try_from(&**room).ok());
         let vouched = room.and_then(|room| services.worker.vouch(&token, room));
         let Some((device, voucher)) = vouched else {

@@ -1,15 +1,18 @@
-//! A request's way into this node: the node's gate, and then its sender's window.
+//! A request's way into this node: the node's gate, the cluster's room, and then its sender's window.
 //!
 //! The gate comes before the fence and the check of the token, so that a refusal costs little.
 
 use std::time::Duration;
 
 use halyard_model::Result;
-use tokio::{sync::OwnedSemaphorePermit, time::Instant};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Claim, Class, LONGEST_WAIT, Principal, Resources, answer_for, charged, class::BYTES_PER_WORK,
-    context::CONTEXT, principal::Present, work_of,
+    context::CONTEXT, gate::count_refusal, principal::Present, work_of,
 };
 
 pub(crate) struct Admitted {
@@ -46,6 +49,35 @@ pub async fn admit(claim: Claim) -> Result<bool> {
     let has_waited = resources.0.gate.enter(claim).await?;
     hold(Admitted { claim, _window: None });
     Ok(has_waited)
+}
+
+/// Refuses a message or a signal at once if the cluster has [no room](crate::Intake) for anybody's.
+pub fn check_room(class: Class) -> Result<()> {
+    let Some(resources) = resources() else { return Ok(()) };
+    let checked = resources.0.intake.lock().check(Instant::now(), class);
+    checked.inspect_err(|_| count_refusal(class, "cluster"))
+}
+
+/// Waits for that room once the sender is authenticated, and returns whether it had to.
+pub async fn take_room(sender: Principal, class: Class) -> Result<bool> {
+    let Some(resources) = resources() else { return Ok(false) };
+    let claim = Claim { principal: sender, class, work: 1 };
+    let taken = resources.0.intake.lock().take(Instant::now(), claim);
+    let wait = taken.inspect_err(|_| count_refusal(class, "cluster"))?;
+    CONTEXT.with(|context| context.has_room.set(true));
+    if !wait.is_zero() {
+        Box::pin(sleep(wait)).await;
+    }
+    Ok(!wait.is_zero())
+}
+
+/// For a request that a partition has refused.
+pub fn return_room() {
+    _ = CONTEXT.try_with(|context| {
+        if context.has_room.take() {
+            context.resources.0.intake.lock().note_refused_later();
+        }
+    });
 }
 
 /// How long the request may yet wait at a partition's gate.
@@ -94,7 +126,10 @@ pub async fn take_share(sender: Principal, access: Access) -> Result<bool> {
 
 /// The work that was [admitted](admit) is done, though its answer may be unsent.
 pub fn leave_gate() {
-    _ = CONTEXT.try_with(|context| context.class.set(Class::Delivery));
+    _ = CONTEXT.try_with(|context| {
+        context.class.set(Class::Delivery);
+        context.has_room.set(false);
+    });
     if let Some((resources, admitted)) = take_admitted()
         && charged() >= BYTES_PER_WORK
     {

@@ -36,19 +36,22 @@ pub(crate) struct Context {
     /// Until when it may wait at gates, once it has come to the first.
     pub deadline: Cell<Option<Instant>>,
     pub admitted: Cell<Option<Box<Admitted>>>,
+    /// The node's [intake](crate::Intake) has counted it.
+    pub has_room: Cell<bool>,
     pub tab: Tab,
     in_line: RefCell<Option<Box<InLine>>>,
 }
 
 impl Resources {
     fn context(self, class: Class, tab: Tab) -> Context {
-        let (principal, deadline, admitted, in_line) = Default::default();
+        let (principal, deadline, admitted, has_room, in_line) = Default::default();
         Context {
             resources: self,
             principal,
             class: class.into(),
             deadline,
             admitted,
+            has_room,
             tab,
             in_line,
         }

@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    Claim,
+    Claim, Class,
     context::CONTEXT,
     queue::{Arrival, Place, Queue},
 };
@@ -53,8 +53,7 @@ impl Gate {
     }
 
     fn probing(seed: u64, meter: Option<Arc<Meter>>, probe: Probe) -> Self {
-        let threads = Handle::try_current().map_or(1, |it| it.metrics().num_workers());
-        let queue = Mutex::new(Queue::new(Instant::now(), threads as u32, seed));
+        let queue = Mutex::new(Queue::new(Instant::now(), threads(), seed));
         let (line, line_moved) = Default::default();
         Self(Arc::new(Shared { queue, probe, line, line_moved, meter }))
     }
@@ -90,10 +89,7 @@ impl Gate {
     /// The same, for work that has only so much of its wait left.
     pub async fn enter_within(&self, claim: Claim, patience: Duration) -> Result<bool> {
         let class = claim.class.name();
-        let count = |when| {
-            metrics::counter!("halyard_queue_refusals_total", "class" => class, "when" => when)
-                .increment(1);
-        };
+        let count = |when| count_refusal(claim.class, when);
         let arrived = self.arrive(claim, true).inspect_err(|_| count("at once"))?;
         let Some(mut waiter) = arrived else { return Ok(false) };
         let began = Instant::now();
@@ -193,6 +189,15 @@ impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.gate.0.queue.lock().withdraw(self.place);
     }
+}
+
+pub(crate) fn threads() -> u32 {
+    Handle::try_current().map_or(1, |it| it.metrics().num_workers()) as u32
+}
+
+pub(crate) fn count_refusal(class: Class, when: &'static str) {
+    metrics::counter!("halyard_queue_refusals_total", "class" => class.name(), "when" => when)
+        .increment(1);
 }
 
 /// The delays differ, so that those who were refused together do not return together.

@@ -4,8 +4,7 @@
 //! its class. Lanes share the room by weight, and what one does not use goes to the others. Within a
 //! lane, a principal's work goes the later the more they have lately had.
 //!
-//! A lane refuses at once what it could not start in time. That is long enough for a burst or the
-//! backlog of a failover. Once even more has come, this is overload, and the lane is kept short.
+//! A lane refuses at once what it could not start [in time](crate::backlog).
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,6 +14,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Claim, Class,
+    backlog::LONGEST_BURST,
     pace::Pace,
     ranks::{Ranks, Refusals},
 };
@@ -26,16 +26,12 @@ const SIGNALS: usize = Class::Signal as usize - Class::Write as usize;
 const EXCESS: usize = 5;
 /// The [rank](Ranks::charge) from which work goes there.
 const EXCESSIVE: Duration = Duration::from_millis(100);
-/// How long a lane may take to drain, and how many may wait in it however slow the node is.
-const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 256);
+/// So many may wait in a lane however slow the node is.
+const USUALLY_WAITING: usize = 256;
 /// The same in an overload. It covers the swings from one round to the next.
-const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(100), 16);
+const FEW_WAITING: usize = 16;
 /// Only a waiter that came so lately is refused in a newcomer's place, so that refusals stay quick.
 const DISPLACED_WITHIN: Duration = Duration::from_millis(50);
-/// The backlog stays short until nothing was refused for this long.
-const SHORT_FOR: Duration = Duration::from_secs(3);
-/// The usual backlog drains in this time on a node that is otherwise 60% busy.
-const LONGEST_BURST: Duration = Duration::from_secs(3);
 /// Each holds a connection.
 const MOST_WAITING: usize = 32_768;
 /// Of the lanes' recent work.
@@ -166,7 +162,7 @@ impl Queue {
     pub fn lasting_wait_of_writes(&self, now: Instant) -> Duration {
         let lane = &self.lanes[0];
         let is_lasting =
-            lane.refusals.any_within(SHORT_FOR, now) || now >= lane.in_use_since + LONGEST_BURST;
+            lane.refusals.backlog.is_overloaded(now) || now >= lane.in_use_since + LONGEST_BURST;
         let next = lane.waiting.first_key_value().filter(|_| is_lasting);
         next.map_or(Duration::ZERO, |((due, _), _)| now.saturating_duration_since(*due))
     }
@@ -222,13 +218,13 @@ impl Queue {
 
     fn is_full(&self, now: Instant, nth: usize) -> bool {
         let lane = &self.lanes[nth];
-        let is_overload = lane.refusals.any_within(SHORT_FOR, now);
-        let (time, least) = if is_overload { SHORT_BACKLOG } else { USUAL_BACKLOG };
-        // Nobody minds if these are refused in a burst.
-        let least = if nth == SIGNALS { SHORT_BACKLOG.1 } else { least };
-        // While work of lower classes is still taken, this had better wait than be refused.
-        let has_lower = is_overload && self.lanes_in_use().any(|other| other > nth);
-        let time = if has_lower { 2 * time } else { time };
+        let backlog = lane.refusals.backlog;
+        let (is_overload, time) = (backlog.is_overloaded(now), backlog.longest_wait(now));
+        // Nobody minds if signals are refused in a burst.
+        let least = if is_overload || nth == SIGNALS { FEW_WAITING } else { USUALLY_WAITING };
+        // The lowest class that waits is refused first.
+        let is_lowest = is_overload && !self.lanes_in_use().any(|other| other > nth);
+        let time = if is_lowest { time / 2 } else { time };
         let is_too_slow = || {
             let drains_in = self.pace.time_for(lane.waiting_work / self.share_of(nth));
             drains_in.max(self.pace.round_so_far(now)) >= time

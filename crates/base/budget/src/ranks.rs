@@ -6,7 +6,7 @@ use halyard_model::Error;
 use rand::{RngExt, rngs::StdRng};
 use tokio::time::Instant;
 
-use crate::Claim;
+use crate::{Backlog, Claim};
 
 /// The work that principals have done counts for half as much after each such time.
 pub const HALF_LIFE: Duration = Duration::from_millis(500);
@@ -58,28 +58,33 @@ impl Ranks {
 
 /// The refusals of the present overload. Nothing of an earlier one is kept.
 #[derive(Default)]
-pub struct Refusals(Option<Overload>);
+pub struct Refusals {
+    pub backlog: Backlog,
+    overload: Option<Overload>,
+}
 
 struct Overload {
     began: Instant,
-    refused_at: Instant,
     /// When the last to be refused is due back.
     last_return: Instant,
 }
 
 impl Refusals {
-    pub fn any_within(&self, time: Duration, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|overload| now < overload.refused_at + time)
+    /// Whether one was given within `time`, or somebody is still due back.
+    pub fn lasts(&self, time: Duration, now: Instant) -> bool {
+        self.backlog.has_refused_within(time, now)
+            || self.overload.as_ref().is_some_and(|it| now < it.last_return)
     }
 
     /// Gives each refusal the next free time, so that however many there are, they return more
     /// slowly than work gets done at this `pace`. Refusing them again would take the node's time.
     pub fn refuse(&mut self, now: Instant, pace: Duration, dice: &mut StdRng) -> Error {
-        let going_on = self.any_within(CALM, now).then(|| self.0.take()).flatten();
+        let going_on = self.overload.take().filter(|_| self.backlog.has_refused_within(CALM, now));
         let (began, last) = going_on.map_or((now, now), |it| (it.began, it.last_return));
         let pace = if now < began + YOUNG { pace.min(UNHINDERED_PACE) } else { pace };
         let last_return = (last + 4 * pace).clamp(now + SOONEST_RETURN, now + LATEST_RETURN);
-        self.0 = Some(Overload { began, refused_at: now, last_return });
+        self.overload = Some(Overload { began, last_return });
+        self.backlog.note_refusal(now);
         let delay = (last_return - now).mul_f64(dice.random_range(0.5..1.0));
         Error::Overloaded { retry_after_ms: delay.as_millis() as u64 }
     }

@@ -8,8 +8,11 @@ use std::{fmt, sync::Arc, time::Duration};
 use halyard_health::Meter;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tokio::time::Instant;
 
-use crate::{Budget, Gate, Places, drawn::Answers, principal::Allotments};
+use crate::{
+    Budget, Gate, Intake, Places, Room, drawn::Answers, gate::threads, principal::Allotments,
+};
 
 const BODIES_BYTES: usize = 512 << 20;
 const REPLIES_BYTES: u32 = 512 << 20;
@@ -22,6 +25,7 @@ pub struct Resources(pub(crate) &'static Shared);
 pub(crate) struct Shared {
     /// For the requests of clients and other servers.
     pub gate: Gate,
+    pub intake: Mutex<Intake>,
     pub allotments: Allotments,
     pub answers: Answers,
     bodies: Places,
@@ -41,6 +45,7 @@ impl Resources {
         let mut dice = StdRng::seed_from_u64(seed);
         Self(Box::leak(Box::new(Shared {
             gate: Gate::new(dice.random(), Some(meter)),
+            intake: Mutex::new(Intake::new(Instant::now(), threads(), dice.random())),
             allotments: Allotments::default(),
             answers: Answers::default(),
             bodies: Places::new(BODIES_BYTES),
@@ -67,6 +72,25 @@ impl Resources {
     /// The gate holds requests back while woken polls wait for long.
     pub fn note_answers_wait(self, wait: Duration) {
         self.0.gate.note_answers_wait(wait);
+    }
+
+    pub fn needs_to_know_room(self) -> bool {
+        self.0.intake.lock().is_in_use()
+    }
+
+    pub fn note_room(self, room: Room) {
+        let mut intake = self.0.intake.lock();
+        let before = intake.per_s();
+        intake.hear(Instant::now(), room);
+        let per_s = intake.per_s();
+        drop(intake);
+        match (before, per_s) {
+            (None, None) => return,
+            (None, Some(_)) => tracing::info!(?room, "the cluster is short of room for messages"),
+            (Some(_), None) => tracing::info!("the cluster has room for all messages again"),
+            (Some(_), Some(_)) => tracing::debug!(?room, per_s, "messages are limited"),
+        }
+        metrics::gauge!("halyard_intake_limit").set(per_s.unwrap_or_default());
     }
 }
 

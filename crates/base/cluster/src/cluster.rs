@@ -33,6 +33,7 @@ use crate::{
     payers::{Meter, payer},
     read_batches::ReadBatches,
     reads,
+    room::Fills,
     route::Answer,
     stamps,
     warmth::Warmth,
@@ -54,6 +55,7 @@ struct Shared {
     throttle: halyard_budget::Throttle,
     meter: Meter,
     heartbeats: Arc<Heartbeats>,
+    fills: Fills,
     warmth: watch::Sender<Warmth>,
     handed_over: watch::Sender<()>,
 }
@@ -64,7 +66,9 @@ impl Cluster {
     pub async fn join(network: Network, seeds: Seeds, name: String, node: Node) -> Self {
         let heartbeats = Heartbeats::new(Arc::new(Links::new(network, seeds, name, node)));
         heartbeats.join().await;
-        Self::over(heartbeats)
+        let cluster = Self::over(heartbeats);
+        cluster.network().spawn(cluster.clone().keep_room_known());
+        cluster
     }
 
     /// For a short-lived tool, which fetches the map once and is never in it.
@@ -96,6 +100,7 @@ impl Cluster {
             read_batches: ReadBatches::new(links.clone()),
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             roll_calls: roll_calls(&links),
+            fills: Fills::new(&links),
             warmth: Default::default(),
             handed_over: Default::default(),
             throttle: halyard_budget::Throttle::new(links.network.resources().draw()),
@@ -176,7 +181,7 @@ impl Cluster {
     ) -> Result<Answer<C::Reply>> {
         let owning = || self.0.links.map.borrow().partition_of(command.owner());
         let claim = command.claim(halyard_budget::class());
-        self.0.throttle.check(owning(), claim)?;
+        self.0.throttle.check(owning(), claim).inspect_err(|_| halyard_budget::return_room())?;
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let sender = &Sender::new(payer(), voucher);
@@ -192,6 +197,9 @@ impl Cluster {
         };
         let step = crate::effects::Step::begin();
         let mut answer = attempt(false).await;
+        if matches!(answer.reply, Err(Error::Overloaded { .. })) {
+            halyard_budget::return_room();
+        }
         if answer.is_shed {
             self.0.throttle.note_refusal(owning(), claim);
         } else {
@@ -399,6 +407,10 @@ impl Cluster {
     pub fn report_serving_clients(&self) {
         self.0.heartbeats.serves_clients.store(true, Relaxed);
         self.network().spawn(self.clone().keep_warmth_known());
+    }
+
+    pub(crate) fn fills(&self) -> &Fills {
+        &self.0.fills
     }
 
     /// Passes nodes' reports to the log, and takes in any newer map.

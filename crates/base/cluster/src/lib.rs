@@ -24,6 +24,7 @@ mod payers;
 mod reach;
 pub mod read_batches;
 mod reads;
+pub mod room;
 mod rounds;
 mod route;
 pub mod shards;

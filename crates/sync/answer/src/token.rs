@@ -94,7 +94,7 @@ pub fn synapse_writers(text: &str) -> impl Iterator<Item = (i64, i64)> {
 }
 
 /// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct DeviceTag(u64);
 
 impl DeviceTag {

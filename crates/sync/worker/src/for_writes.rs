@@ -3,7 +3,7 @@
 //! The worker mostly knows all this. It waits for no load and no body, which may need other
 //! partitions: what is not at hand is read from the room's own.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use halyard_model::{Era, Frontier, Hint, Membership, PartitionId, Position, Result, Roster};
 use halyard_protocol::{
@@ -25,12 +25,6 @@ fn whole_roster(directory: &Directory, partition: PartitionId) -> Option<&Roster
 impl<B: Backend> Worker<B> {
     pub async fn pass_fence(&self) -> Result<()> {
         self.0.pass_fence().await
-    }
-
-    /// For a write that devices would hear of. Returns whether it had to wait, which is only just after a
-    /// restart, and refuses it if that would take longer than `patience`.
-    pub async fn let_devices_return(&self, patience: Duration) -> Result<bool> {
-        self.0.rush.wait_out(patience).await
     }
 
     /// Whether all that was read of a user's sessions as of `position` still holds.

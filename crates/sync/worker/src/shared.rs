@@ -32,9 +32,9 @@ use crate::{
         misses::{Misses, Unserved},
         room::Room,
     },
+    crowd::Crowd,
     published::{Published, Ticket},
     rollbacks::Rollbacks,
-    rush::Rush,
     sightings::Sightings,
 };
 
@@ -96,7 +96,7 @@ pub struct Shared<B> {
     /// What the backend last said.
     pub is_stalled: AtomicBool,
     pub rollbacks: Rollbacks,
-    pub rush: Rush,
+    pub crowd: Crowd,
     pub bursts: Arc<Bursts>,
     /// For the readers of a mass change.
     pub turns: Turns,
@@ -158,7 +158,7 @@ impl<B: Backend> Shared<B> {
             backend,
             is_stalled: AtomicBool::new(false),
             rollbacks: Rollbacks::default(),
-            rush: Rush::new(Instant::now()),
+            crowd: Crowd::new(Instant::now()),
             bursts: Arc::new(Bursts::new()),
             turns: Turns::for_this_runtime(),
             memo: Memo::new(config.memo_bytes),

@@ -12,6 +12,7 @@ use halyard_protocol::{
     writers::Pass,
 };
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
+use tokio::time::Instant;
 
 use crate::{
     Backend, BorrowRoster, Config, Copies, CopyShards, IfLocked, Live,
@@ -48,6 +49,8 @@ impl Worker {
         let network = cluster.network().clone();
         let worker = Self::over(Live { cluster: cluster.clone(), feed }, frontier, updates, config);
         worker.0.rollbacks.report_to(cluster.clone());
+        let loading = Arc::downgrade(&worker.0);
+        cluster.report_loading(move || loading.upgrade().is_some_and(|it| Self(it).is_loading()));
         let noting = worker.0.clone();
         network.spawn(async move { noting.sightings.tell_stores(cluster).await });
         worker.seek_licence();
@@ -99,6 +102,11 @@ impl<B: Backend> Worker<B> {
 
     pub fn tokens(&self) -> &Tokens {
         self.0.tokens()
+    }
+
+    /// Whether it has just started, and is loading a crowd of returning devices.
+    pub fn is_loading(&self) -> bool {
+        self.0.crowd.is_loading(Instant::now())
     }
 
     /// Why it can answer nobody, if that is so.

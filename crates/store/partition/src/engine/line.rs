@@ -1,26 +1,23 @@
 //! The commands that wait for one owner's turn, and which of them are refused. No IO and no clock.
 //!
 //! The partition's gate sees only each owner's next command, so that a busy room holds back no other.
-//! A flood of a few rooms therefore passes it, and must be refused here, in the same way. A line may
-//! be long for a moment, as after a burst or behind one slow command. Once it stays long, this is
-//! overload, and the line is kept short so that admitted commands are quick again.
+//! A flood of a few rooms therefore passes it, and must be refused here, by the same rule.
 
 use std::{collections::VecDeque, time::Duration};
 
+use halyard_budget::{Backlog, LONGEST_BURST};
 use tokio::time::Instant;
 
-/// A line is full when its first command has waited so long, and so many are waiting.
-const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 64);
+/// A line is full when its first command has waited for [too long](Backlog), and so many are waiting.
+const USUALLY_WAITING: usize = 64;
 /// The same in an overload.
-const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(200), 16);
+const FEW_WAITING: usize = 16;
 /// A longer line is also full if it would take that time at its recent pace. So is any in an overload.
 const LARGEST_BURST: usize = 256;
-/// The backlog stays short until nothing was refused for this long.
-const SHORT_FOR: Duration = Duration::from_secs(3);
 
 pub struct Line<T> {
     waiting: VecDeque<Waiter<T>>,
-    refused_at: Option<Instant>,
+    backlog: Backlog,
     /// For each command, going by the last that had many before it.
     pace: Duration,
 }
@@ -35,7 +32,7 @@ struct Waiter<T> {
 
 impl<T> Default for Line<T> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), refused_at: None, pace: Duration::ZERO }
+        Self { waiting: VecDeque::new(), backlog: Backlog::default(), pace: Duration::ZERO }
     }
 }
 
@@ -45,13 +42,14 @@ impl<T> Line<T> {
     }
 
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.refused_at.is_some_and(|at| now < at + SHORT_FOR)
+        self.backlog.is_overloaded(now)
     }
 
     /// Gives the command back if it is refused. One without a deadline never is.
     pub fn push(&mut self, now: Instant, command: T, deadline: Option<Instant>) -> Result<(), T> {
         let (is_overload, found_waiting) = (self.is_overloaded(now), self.waiting.len());
-        let (time, least) = if is_overload { SHORT_BACKLOG } else { USUAL_BACKLOG };
+        let time = self.backlog.longest_wait(now);
+        let least = if is_overload { FEW_WAITING } else { USUALLY_WAITING };
         let deadline = deadline.filter(|_| found_waiting >= least);
         // Commands come in batches, and all of one may find the first of the line still young.
         let is_too_long = || {
@@ -59,7 +57,7 @@ impl<T> Line<T> {
                 && self.pace * found_waiting as u32 >= time
         };
         if deadline.is_some() && (now >= self.waiting[0].came + time || is_too_long()) {
-            self.refused_at = Some(now);
+            self.backlog.note_refusal(now);
             return Err(command);
         }
         self.waiting.push_back(Waiter { command, came: now, found_waiting, deadline });
@@ -68,16 +66,29 @@ impl<T> Line<T> {
 
     /// The next command. Those before it whose deadlines have passed are refused, but never the last of all.
     pub fn pop(&mut self, now: Instant, mut refuse: impl FnMut(T)) -> Option<T> {
+        self.shorten(now, &mut refuse);
         loop {
             let Waiter { command, came, found_waiting, deadline } = self.waiting.pop_front()?;
             if self.is_empty() || deadline.is_none_or(|deadline| now < deadline) {
-                if found_waiting >= SHORT_BACKLOG.1 / 2 {
+                if found_waiting >= FEW_WAITING / 2 {
                     self.pace = (now - came) / found_waiting as u32;
                 }
                 return Some(command);
             }
-            self.refused_at = Some(now);
+            self.backlog.note_refusal(now);
             refuse(command);
+        }
+    }
+
+    /// A flood's first commands came before anything was known, and passed for a burst. Once the line
+    /// refuses newcomers, so it does those of them whose turn is too far off.
+    fn shorten(&mut self, now: Instant, refuse: &mut impl FnMut(T)) {
+        while self.is_overloaded(now) && self.waiting.len() > FEW_WAITING {
+            let turn = now + self.pace * self.waiting.len() as u32;
+            let is_too_late =
+                |last: &mut Waiter<T>| last.deadline.is_some() && turn > last.came + LONGEST_BURST;
+            let Some(last) = self.waiting.pop_back_if(is_too_late) else { return };
+            refuse(last.command);
         }
     }
 }
@@ -136,6 +147,13 @@ mod tests {
     fn a_flood_that_comes_in_batches_is_kept_as_short() {
         let all = play(30, |ms, _| if ms % 150 == 0 { 200 } else { 0 });
         assert!(all.served.len() > 2900 && slowest(&all.served, 3000) <= 220);
+    }
+
+    #[test]
+    fn a_flood_that_begins_as_a_burst_is_cut_short_once_it_goes_on() {
+        let all = play(30, |ms, _| if ms == 0 { 2000 } else { usize::from(ms % 5 == 0) });
+        assert_eq!(all.served.len(), 3000);
+        assert!(slowest(&all.served, 0) < 3500 && slowest(&all.refused, 0) < 1500);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use halyard_answer::{Body, SyncToken};
 use halyard_model::{AccessToken, Position, Result};
 use halyard_presence::Stay;
 use metrics::Gauge;
+use tokio::time::Instant;
 
 use super::{attempt::Outcome, poll::Poll, sliding::Sliding, usual::Usual};
 use crate::{
@@ -220,7 +221,7 @@ impl<B: Backend> Worker<B> {
         // The access token cannot be checked before its user is loaded, and anyone can make up Synapse's `since`.
         let mut returning = match &poller.token {
             Ok(Some(token)) if !has_parked && !token.is_of_synapse() && is_cold() => {
-                self.0.rush.join(token.device)
+                self.0.crowd.join(Instant::now(), &access.user, token.device)
             }
             _ => None,
         };
@@ -238,7 +239,9 @@ impl<B: Backend> Worker<B> {
             let wakes = poller.wakes(&user);
             let poll = Poll { has_parked, ..self.poll(poller, access, params) };
             let outcome = poll.attempt_within_limit(&user, poller.quiet_upto).await;
-            returning.iter_mut().for_each(|it| it.is_served = outcome.is_ok());
+            if let Some(served) = returning.take_if(|_| outcome.is_ok()) {
+                served.note_served(Instant::now());
+            }
             if matches!(outcome, Ok(Outcome::Answer(_))) {
                 poll.note_sighting(&user);
                 poll.note_presence(&user);

@@ -58,7 +58,7 @@ pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
     stream::iter(missing).for_each_concurrent(at_once, fetch).await;
     shared.rosters_fetched.notify_waiters();
     if shared.directory.read().rosters.missing.is_empty() {
-        shared.rush.note_ready();
+        shared.crowd.note_ready(Instant::now());
     }
     renew_rosters(shared).await;
 }

@@ -135,8 +135,8 @@ async fn a_late_worker_keeps_its_polls_but_tells_none_that_nothing_changed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn messages_wait_for_the_crowd_that_returns_after_a_restart_and_for_no_other() {
-    for (age, has_tokens, waits) in [(1, true, true), (1, false, false), (100, true, false)] {
+async fn a_worker_is_loading_the_crowd_that_returns_after_a_restart_and_no_other() {
+    for (age, has_tokens, loads) in [(1, true, true), (1, false, false), (100, true, false)] {
         let world = World::new();
         let (earlier, mut clients) = (world.worker(), members(&world, names().take(300)));
         for client in clients.iter_mut().filter(|_| has_tokens) {
@@ -146,16 +146,14 @@ async fn messages_wait_for_the_crowd_that_returns_after_a_restart_and_for_no_oth
         let worker = world.worker();
         sleep(age * SECOND).await;
         world.lock().delays_ms = vec![1000; 8];
-        let writes = async {
+        let meanwhile = async {
             sleep(SECOND / 2).await;
-            let is_refused = worker.let_devices_return(Duration::ZERO).await.is_err();
-            (is_refused, worker.let_devices_return(8 * SECOND).await.unwrap())
+            worker.is_loading()
         };
-        let (answers, held) =
-            futures::join!(join_all(clients.iter().map(|client| client.ask(&worker))), writes);
+        let (answers, was_loading) =
+            futures::join!(join_all(clients.iter().map(|client| client.ask(&worker))), meanwhile);
         assert!(answers.iter().all(Result::is_ok));
-        assert_eq!(held, (waits, waits));
-        assert_eq!(worker.let_devices_return(Duration::ZERO).await, Ok(false));
+        assert_eq!((was_loading, worker.is_loading()), (loads, false));
     }
 }
 
@@ -181,14 +179,20 @@ async fn a_device_that_another_worker_has_just_answered_is_loaded_ahead_of_the_c
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_crowd_with_our_own_sync_tokens_holds_writes_back_after_a_start() {
-    for (devices, is_made_up, holds) in [(300, false, true), (300, true, false), (1, false, false)]
-    {
+async fn only_many_users_with_our_own_sync_tokens_make_a_crowd() {
+    let cases = [
+        (300, 300, false, true),
+        (300, 300, true, false),
+        (1, 300, false, false),
+        (1, 1, false, false),
+    ];
+    for (users, devices, is_made_up, loads) in cases {
         let (world, mut crowd) = (World::new(), Vec::new());
         let former = world.worker();
         for nth in 0..devices {
-            let access_token = world.log_in("ann", &format!("device{nth}"));
-            let mut device = Client { access_token, ..Client::new(&world, "ann") };
+            let user = format!("u{}", nth % users);
+            let access_token = world.log_in(&user, &format!("device{nth}"));
+            let mut device = Client { access_token, ..Client::new(&world, &user) };
             device.sync(&former).await;
             if is_made_up {
                 device.params.since = Some("s1_1_1_1_1_1_1_1_1".into());
@@ -197,11 +201,11 @@ async fn only_a_crowd_with_our_own_sync_tokens_holds_writes_back_after_a_start()
         }
         let worker = world.worker();
         let returning = join_all(crowd.iter().map(|client| client.ask(&worker)));
-        let write = async {
+        let meanwhile = async {
             sleep(Duration::from_millis(1)).await;
-            worker.let_devices_return(Duration::ZERO).await
+            worker.is_loading()
         };
         world.lock().delays_ms = vec![100; 1000];
-        assert_eq!(tokio::join!(returning, write).1.is_err(), holds);
+        assert_eq!(tokio::join!(returning, meanwhile).1, loads);
     }
 }

@@ -1,7 +1,7 @@
 """A partition without a majority holds up only those who need it, also on a sync node that has just started.
 
-300 devices of a dead partition's accounts keep asking that node, while others come online. Ann's messages must not wait.
-`--control` leaves those 300 away.
+300 devices of a dead partition's accounts keep asking that node, while others come online. Ann's messages and typing notices
+must not be refused. `--control` leaves those 300 away.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ from cases import CONTROL, run
 from ops import in_room, say
 from outage import staged
 from promises.client import Device, sync_path
-from waiting import held_up, imported, timed
+from waiting import imported, timed
 
 
 async def case() -> str | None:
@@ -31,10 +31,15 @@ async def case() -> str | None:
         others = [keep_asking(it) for it in stuck if not CONTROL]
         others += [timed(it.call("GET", sync_path(since[it.user])), n / 15) for n, it in enumerate(usual)]
         tasks = list(map(asyncio.create_task, others))
-        sent = await asyncio.gather(*(timed(ann.call("PUT", in_room(room, f"send/m.room.message/{n}"), {}), 1 + n) for n in range(10)))
+        statuses = []
+        for n in range(10):
+            await asyncio.sleep(1)
+            typed = await ann.call("PUT", in_room(room, f"typing/{ann.user}"), {"typing": True, "timeout": 900})
+            sent = await ann.call("PUT", in_room(room, f"send/m.room.message/{n}"), {})
+            statuses += typed.status, sent.status
         for task in tasks:
             task.cancel()
-        return held_up("Ann's messages", sent)
+        return f"Ann's typing notices and messages got {statuses}" if set(statuses) != {200} else None
 
 
 run(case)
