@@ -285,7 +285,8 @@ impl SkipLull {
     pub const SINCE: halyard_model::Format = halyard_model::Format(7);
 }
 
-/// A cursor within a few events of where the room's dates reach `ts`. It is served from [`Self::SINCE`] on.
+/// A cursor within a few events of where the room's dates reach `ts`, if they rise. It is served from [`Self::SINCE`] on,
+/// and asked until the cluster has [`ReadByDate`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindDate {
     pub room: OwnedRoomId,
@@ -296,6 +297,38 @@ request!(Query FindDate by room -> Cursor);
 impl FindDate {
     pub const SINCE: halyard_model::Format = halyard_model::Format(7);
 }
+
+/// The events on one side of a date, the closest first. Of several with one date, the first that a reader would meet
+/// comes first. The reply is `None` if the room needs [`IndexDates`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadByDate {
+    pub room: OwnedRoomId,
+    pub ts: u64,
+    pub backwards: bool,
+    /// The event with that date to go on after.
+    pub past: Option<Cursor>,
+    /// Earlier events are left out, unless someone who came later may see them.
+    pub member_since: Position,
+    pub upto: Position,
+    pub limit: u32,
+}
+request!(Query ReadByDate by room -> Option<Page> {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
+impl ReadByDate {
+    pub const SINCE: halyard_model::Format = halyard_model::Format(8);
+}
+
+/// Notes the dates of a few thousand events. Replies whether that was all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexDates {
+    pub room: OwnedRoomId,
+}
+request!(Command IndexDates by room -> bool);
+crate::ordered!(ByState: IndexDates);
 
 /// Every delta in a range, oldest first and not folded, for an operator to look at.
 #[derive(Clone, Debug, Serialize, Deserialize)]

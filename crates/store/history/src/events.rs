@@ -165,6 +165,7 @@ pub fn put(txn: &mut Txn, room: &RoomId, stored: &Stored) {
         SUCCESSORS.put(txn, (room, replaced, &event.id), &());
     }
     crate::searching::note(txn, room, stored);
+    crate::date_blocks::outdate(txn, room, stored);
     EVENTS.put(txn, (room, &event.id), &Value::of(stored));
 }
 

@@ -10,6 +10,7 @@ mod amending;
 mod annotations;
 mod commit;
 mod counter;
+mod date_blocks;
 mod dates;
 mod deferring;
 mod erased_users;
@@ -125,6 +126,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(finding::list_networks)
         .query(finding::search_members)
         .query(dates::find)
+        .query(date_blocks::read)
+        .slow_command(date_blocks::index)
         .query(notifications::list)
         .query(finding::read_bans)
         .query(relations::read_threads)

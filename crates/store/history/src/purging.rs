@@ -172,6 +172,7 @@ impl PurgeStep {
         self.0.iter().for_each(|stored| timeline::unlist(txn, room, stored));
         self.messages().for_each(|message| events::delete(txn, room, &message.id));
         timeline::delete_runs(txn, room, from, floor.place);
+        crate::date_blocks::purge(txn, room, from, floor.place);
         let begun = earlier.map_or(CommitNo(0), |it| it.place.commit);
         late::purge(txn, room, [begun, floor.place.commit]);
         FLOORS.put(txn, room, &floor);

@@ -17,9 +17,7 @@ use ruma::{OwnedRoomId, RoomId};
 pub use crate::{erased_users::all as erased_users, members::room_of, state::membership_at};
 use crate::{
     events::{self, Place, Stored},
-    purging,
-    timeline::{self, TIMELINE},
-    totals,
+    purging, timeline, totals,
 };
 
 const REVISIONS: Table<(OwnedRoomId, CommitNo, CommitNo, i64), ()> = Table::new(TableNo::Revisions);
@@ -78,10 +76,8 @@ pub fn entry_at(view: &View, room: &RoomId, place: Place) -> Option<Entry> {
     timeline::entry(view, room, stored_at(view, room, place)?)
 }
 
-fn stored_at(rows: &Rows, room: &RoomId, Place { commit, index }: Place) -> Option<Stored> {
-    let run = TIMELINE.range(rows, (room, commit, i64::MIN)..=(room, commit, index)).next_back()?;
-    let offset = usize::try_from(index.abs_diff(run.key.2)).ok()?;
-    events::find(rows, room, run.value.ids.get(offset)?)
+fn stored_at(rows: &Rows, room: &RoomId, place: Place) -> Option<Stored> {
+    events::find(rows, room, &timeline::id_at(rows, room, place)?)
 }
 
 pub fn is_encrypted(rows: &Rows, room: &RoomId) -> bool {

@@ -259,6 +259,11 @@ pub fn newest_first(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Stored> 
     ids.take_while(|_| rows.has_time()).map_while(move |id| events::find(rows, room, &id))
 }
 
+pub fn id_at(rows: &Rows, room: &RoomId, Place { commit, index }: Place) -> Option<OwnedEventId> {
+    let run = TIMELINE.range(rows, (room, commit, i64::MIN)..=(room, commit, index)).next_back()?;
+    run.value.ids.into_iter().nth(usize::try_from(index.abs_diff(run.key.2)).ok()?)
+}
+
 /// Every event after `place`, oldest first.
 pub fn after(rows: &Rows, room: &RoomId, place: Place) -> impl Iterator<Item = Stored> {
     let first_run = (room, place.commit, place.index.saturating_sub(IDS_PER_ROW as i64));

@@ -1,5 +1,6 @@
 //! What is committed to a room, against what its queries give back.
 
+mod dates;
 mod lulls;
 mod migrated;
 mod old_indexes;

@@ -42,6 +42,7 @@ impl TableNo {
             NewestTotals | ChangedTotals | Standings | Forgotten | JoinedByServer | RoomServers |
             PresentMembers | Heroes | ReadMarks | Mentions | Receipts | ReceiptsByCommit | Arrivals
             | Lulls
+            | DateBlocks
             | HasStandings | ThreadReplies | StickyEvents | ThreadMarks | AlertExceptions |
             NewestAlerts | Floors | UntalliedAlerts | HiddenAlerts | AlertWithdrawals | Holes |
             ParentBounds | LateNews | RekeyedByUser | RekeyedByCommit | ErasedUsers | ServersAtErasures |

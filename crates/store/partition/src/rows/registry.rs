@@ -58,6 +58,7 @@ pub enum TableNo {
     ReceiptThreads = 1791,
     ReceiptThreadCounts = 1792,
     Lulls = 1340,
+    DateBlocks = 1873,
     Arrivals = 35,
     AbsenceNumbers = 1084,
     SeatsByShard = 1410,

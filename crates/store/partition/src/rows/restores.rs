@@ -52,6 +52,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             Successors, Timeline, GapDates, Relations, State, Deltas, KeyChanges, NewestTotals,
             ChangedTotals, Standings, Forgotten, JoinedByServer, RoomServers, PresentMembers,
             Heroes, ReadMarks, Mentions, Receipts, ReceiptsByCommit, Lulls, Arrivals,
+            DateBlocks,
             AbsenceNumbers, LastUses, SeatsByShard,
             Absences, EndedAbsences, HasStandings, ThreadReplies, StickyEvents, RoomsOnNetworks,
             ListedRooms, ThreadMarks, AlertExceptions, NewestAlerts, Floors, UntalliedAlerts,
