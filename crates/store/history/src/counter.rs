@@ -122,7 +122,11 @@ impl<'a> Counter<'a> {
             false if traits.has(Traits::MEMBER) => Reach::All,
             false => Reach::AllButMembers,
         };
-        let met = self.search.run(txn, self.room, self.joined, event, reach);
+        let mut met = self.search.run(txn, self.room, self.joined, event, reach);
+        // It has an alert after all, which a rule may silence.
+        if reach != Reach::Alerts && !met.is_empty() {
+            met.extend(self.search.run(txn, self.room, self.joined, event, Reach::Alerts));
+        }
         let alert = Alert {
             number: self.tally.notifying + 1,
             sender: event.sender.clone(),

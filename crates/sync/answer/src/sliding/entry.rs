@@ -276,7 +276,7 @@ impl Occasion<'_> {
 }
 
 /// The position of the newest bumping event, unless the client has been told it. A room in which the
-/// user can see none has that of their join.
+/// user can see none, or not the last one before they came, has that of their join.
 async fn bump(
     question: &Question<'_>,
     room: &impl RoomSource,
@@ -288,15 +288,18 @@ async fn bump(
     let is_shown = |placed: &Placed| {
         !question.settings.ignores(&placed.shown.event.sender) && viewer.can_see(&placed.entry)
     };
-    if let Some(newest) = timeline.events.iter().filter(bumps).rfind(|it| is_shown(it)) {
+    // Before the user came, a hidden event ends the search, and the timeline does not show where those are.
+    let arrived = viewer.memberships.first().map(|first| first.position);
+    let earlier = timeline.events.partition_point(|it| Some(it.entry.cursor.position) < arrived);
+    let since_arrival = &timeline.events[earlier..];
+    if let Some(newest) = since_arrival.iter().filter(bumps).rfind(|it| is_shown(it)) {
         return Ok(Some(newest.entry.cursor.position));
     }
     let joined_at = viewer.memberships.last().map(|own| own.position).filter(|_| since.is_none());
-    let arrived = viewer.memberships.first().map(|first| first.position);
     let after = since.map_or(Cursor::START, Cursor::end_of);
-    let first = timeline.events.first().map(|first| first.entry.cursor);
-    let mut before =
-        Some(first.unwrap_or(Cursor::end_of(question.upto))).filter(|_| timeline.limited);
+    let first = since_arrival.first().map(|first| first.entry.cursor);
+    let mut before = Some(first.unwrap_or(Cursor::end_of(question.upto)))
+        .filter(|_| timeline.limited || earlier > 0);
     let (mut count, mut passed) = (*EVENTS_PER_BUMP_READ.start(), 0);
     while let Some(cursor) = before {
         let stretch = Box::pin(room.timeline(after, cursor, count)).await?;

@@ -189,7 +189,10 @@ impl Request {
         let (account_data, e2ee, typing) = (account_data.is_on(), e2ee.is_on(), typing.is_on());
         let most_messages = to_device.is_on().then(|| to_device.limit.unwrap_or(usize::MAX).max(1));
         let mut marks = Vec::from_iter(subscriptions.iter().map(|subscription| subscription.mark));
-        let sizes = Vec::from_iter(lists.iter().map(|list| (list.fingerprint, list.size)));
+        let of_edges = |edges: &[usize]| if edges.is_empty() { 0 } else { fingerprint(&edges) };
+        let sizes = Vec::from_iter(
+            lists.iter().map(|list| (list.fingerprint ^ of_edges(&list.edges), list.size)),
+        );
         let shape = fingerprint(&(sizes, &marks, account_data, e2ee, most_messages.is_some()));
         marks.sort_unstable();
         let hints = subscriptions.iter().map(|it| Hint::of(it.room.as_str()));
@@ -283,6 +286,14 @@ mod tests {
 
     fn parse(body: Value) -> Result<Request> {
         Request::parse(Dialect::Unstable, body.to_string().as_bytes(), &Selections::default())
+    }
+
+    #[test]
+    fn a_request_that_moves_any_end_of_a_range_is_another() {
+        let shape = |ranges| {
+            parse(json!({"lists": {"l": {"ranges": ranges, "timeline_limit": 1}}})).unwrap().shape
+        };
+        assert_ne!(shape([[0, 1], [8, 9]]), shape([[0, 5], [8, 9]]));
     }
 
     #[test]
