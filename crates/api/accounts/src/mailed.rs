@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 
 use halyard_http::Services;
-use halyard_model::{Era, Error, Frontier, Position, Result, now_ms};
+use halyard_model::{Era, Error, Frontier, PartitionId, Position, Result, now_ms};
 use halyard_protocol::{
     accounts::{CheckedPassword, Devices, ReadCredentials, SetPassword},
     email::{Address, Listing, spent_link},
@@ -77,6 +77,11 @@ pub struct Validation(pub u128);
 impl Validation {
     pub fn new(services: &Services, sid: &str, client_secret: &str) -> Self {
         Self(services.brief_seal().digest(&format!("mail {} {sid} {client_secret}", sid.len())))
+    }
+
+    /// Where its confirmation is kept.
+    pub fn partition(self, services: &Services) -> PartitionId {
+        services.cluster.partition_of(&Topic::Mail(self.0).place(services).shelf)
     }
 
     pub async fn confirm(self, services: &Services, grant: Grant) -> Result<()> {

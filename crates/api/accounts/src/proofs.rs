@@ -86,7 +86,7 @@ pub enum Decision {
 }
 
 impl Topic<'_> {
-    fn place(self, services: &Services) -> ReadDecision {
+    pub(crate) fn place(self, services: &Services) -> ReadDecision {
         let topic = services.brief_seal().digest(&match self {
             Self::UserCode(code) => format!("code {code}"),
             Self::Request(user, session) => format!("request {user} {session}"),

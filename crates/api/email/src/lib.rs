@@ -35,6 +35,8 @@ use crate::{letters::Letter, pacing::Pacer, smtp::Smtp};
 pub const LINK_PATH: &str = "/_matrix/sign-on/mail";
 /// For each purpose, so that the time of one shows nothing of the other.
 const CONNECTIONS: usize = 8;
+/// Of hundreds of partitions, some keep no confirmations.
+const SIDS_TRIED: u128 = 2048;
 const CLIENT_WAITS_FOR: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -53,12 +55,15 @@ pub struct Request {
 }
 
 impl Request {
-    /// The same for each of one client's attempts.
+    /// The same for each of one client's attempts, unless a partition is split in between. It is chosen so that the
+    /// confirmation is kept on the address's partition, which the user needs anyway.
     pub fn sid(services: &Services, purpose: Purpose, address: &Address, secret: &str) -> String {
-        format!(
-            "{:032x}",
-            services.brief_seal().digest(&format!("sid {purpose:?} {address} {secret}"))
-        )
+        let first = services.brief_seal().digest(&format!("sid {purpose:?} {address} {secret}"));
+        let sid = |nth| format!("{:032x}", first.wrapping_add(nth));
+        let own = services.cluster.partition_of(address.id().as_ref());
+        let is_beside =
+            |sid: &String| Validation::new(services, sid, secret).partition(services) == own;
+        (0..SIDS_TRIED).map(sid).find(is_beside).unwrap_or_else(|| sid(0))
     }
 }
 

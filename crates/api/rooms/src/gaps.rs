@@ -40,6 +40,14 @@ const MAX_REVIEW_TIME: Duration = Duration::from_secs(10);
 const MAX_WRITING_TIME: Duration = Duration::from_secs(3);
 const MAX_HOLES_READ: usize = 1_000;
 
+/// What a walk does where history is missing.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Holes {
+    AreFilled,
+    /// No other server is waited for. The walk's token leads on.
+    EndIt,
+}
+
 impl Reader {
     /// As [`Self::event`], but an event from before our join is fetched, as for a pin or a link.
     pub async fn fetch_event(&mut self, event: &EventId) -> Result<Entry> {
@@ -86,7 +94,7 @@ impl Walk<'_> {
     /// Without room to fetch, or while the room takes no writes, it ends before the hole, and is refused
     /// only if it gets nowhere. The walk can be run again, and then goes no further.
     pub async fn run_filling(&mut self, reader: &mut Reader) -> Result<Walked> {
-        let (walked, obstacle) = self.run_to_obstacle(reader).await?;
+        let (walked, obstacle) = self.run_to_obstacle(reader, Holes::AreFilled).await?;
         // Also at the timeline's end, where a hole may open before the next run.
         self.pause = Some(walked.end);
         match obstacle.filter(|_| walked.entries.is_empty() && walked.end == self.from) {
@@ -101,6 +109,7 @@ impl Walk<'_> {
         centre: Cursor,
         [before, after]: [u32; 2],
         filter: &RoomEventFilter,
+        holes: Holes,
     ) -> Result<[Walked; 2]> {
         let side = |from, backwards, limit| Walk {
             from,
@@ -112,13 +121,18 @@ impl Walk<'_> {
             pause: None,
         };
         // In this order, since what fills a later hole may go before the centre.
-        let later = side(PageToken::after(centre), false, after).run_to_obstacle(reader).await?.0;
+        let later =
+            side(PageToken::after(centre), false, after).run_to_obstacle(reader, holes).await?.0;
         let earlier =
-            side(PageToken::before(centre), true, before).run_to_obstacle(reader).await?.0;
+            side(PageToken::before(centre), true, before).run_to_obstacle(reader, holes).await?.0;
         Ok([earlier, later])
     }
 
-    async fn run_to_obstacle(&mut self, reader: &mut Reader) -> Result<(Walked, Option<Error>)> {
+    async fn run_to_obstacle(
+        &mut self,
+        reader: &mut Reader,
+        at_holes: Holes,
+    ) -> Result<(Walked, Option<Error>)> {
         if !reader.is_joined() || self.limit == 0 {
             return Ok((self.run(reader).await?, None));
         }
@@ -145,8 +159,9 @@ impl Walk<'_> {
             let mut due = holes.clone();
             due.retain(|hole| !round.has_tried(hole) && (is_patient || !round.is_slow(hole)));
             let fetches = round.pages + round.failures;
-            let is_spent =
-                fetches == MAX_FETCHES || fetches > 0 && began.elapsed() > MAX_FETCHING_TIME;
+            let is_spent = at_holes == Holes::EndIt
+                || fetches == MAX_FETCHES
+                || fetches > 0 && began.elapsed() > MAX_FETCHING_TIME;
             if !due.is_empty() && !is_spent && lack_of_room.is_none() {
                 lack_of_room = reader.paying(round.fetch(&reader.ctx, due)).await.err();
                 // Another request may have filled a hole meanwhile, even if this one did not.

@@ -1,7 +1,11 @@
 //! The search for people, among those who share a room with the searcher or are in a public one, and among
 //! all accounts if the operator allows that.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::LazyLock,
+    time::Duration,
+};
 
 use futures::future::{join_all, join3, try_join_all};
 use halyard_answer::may_be_named;
@@ -9,8 +13,11 @@ use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Error, Event, Membership};
 use halyard_protocol::{
     accounts::Profile,
-    finding::{SearchAccounts, SearchMembers, SearchPublicMembers, folded, is_named_from_start},
+    finding::{
+        SearchAccounts, SearchMembers, SearchPublicMembers, folded, is_named_from_start, words_of,
+    },
 };
+use halyard_runner::{Bounds, Places};
 use ruma::{
     OwnedUserId,
     api::client::user_directory::search_users::v3::{Request, Response, User},
@@ -27,8 +34,23 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// For one that is known to have lost its majority, and so may have no copy to answer from.
 const SHORT_PATIENCE: Duration = Duration::from_millis(500);
 
+/// A search reads much on every partition, so each user's wait here for one another, and not at the stores.
+static UNDER_WAY: LazyLock<Places<OwnedUserId>> =
+    LazyLock::new(|| Places::new(Bounds { all: 1024, each: 1, spare: 0 }));
+
+/// A store tries each word on each person. One that is repeated, or begins another, rules nobody out.
+fn essential_words(term: &str) -> String {
+    let words = BTreeSet::from_iter(words_of(term));
+    let is_implied =
+        |word: &&str| words.iter().any(|other| other != word && other.starts_with(word));
+    Vec::from_iter(words.iter().copied().filter(|it| !is_implied(it))).join(" ")
+}
+
 pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> ApiResult<Response> {
-    let term = search_term(&body.search_term)?;
+    let term = essential_words(&search_term(&body.search_term)?);
+    let _place = timeout(PATIENCE, UNDER_WAY.take(user.clone()))
+        .await
+        .map_err(|_| halyard_budget::overloaded())?;
     let limit = u32::try_from(body.limit).unwrap_or(MOST_RESULTS).min(MOST_RESULTS);
     let mut rooms = ctx.worker.rooms_of(&user).await?;
     rooms.retain(|room| room.membership() == Some(Membership::Join));
@@ -113,4 +135,13 @@ fn with_profile(user: OwnedUserId, Profile { displayname, avatar_url }: Profile)
     let mut person = User::new(user);
     (person.display_name, person.avatar_url) = (displayname, avatar_url.map(Into::into));
     person
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_term_keeps_only_the_words_that_rule_somebody_out() {
+        assert_eq!(super::essential_words(&"t ".repeat(127)), "t");
+        assert_eq!(super::essential_words("lee, an ann nn"), "ann lee nn");
+    }
 }

@@ -13,9 +13,9 @@ use std::{
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use halyard_answer::PageToken;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, endpoint, parameters};
-use halyard_model::{Error, Event, Result};
+use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
-    history::Entry,
+    history::{Entry, MemberRoom},
     search::{Found, Hit, SINCE, SearchRooms},
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
@@ -24,6 +24,7 @@ use serde_json::{Value, json};
 
 use self::request::{Around, Batch, Criteria, Grouping};
 use crate::{
+    gaps::Holes,
     page_state::{self, Extent},
     paging::Walk,
     reader::{IgnoreList, Reader, Select, ignored_by},
@@ -135,7 +136,12 @@ async fn find(ctx: &Ctx, user: &UserId, criteria: &Criteria) -> Result<Found> {
         Some(rooms) => rooms,
         None => {
             let all = ctx.worker.rooms_of(user).await?.into_iter();
-            all.filter(|it| !it.forgotten && !it.latest.value.encrypted).map(|it| it.room).collect()
+            let has_joined = |it: &MemberRoom| {
+                it.memberships.iter().any(|own| own.value == Some(Membership::Join))
+            };
+            all.filter(|it| has_joined(it) && !it.forgotten && !it.latest.value.encrypted)
+                .map(|it| it.room)
+                .collect()
         }
     };
     let not_rooms = BTreeSet::from_iter(&criteria.filter.not_rooms);
@@ -186,7 +192,8 @@ async fn in_context(
     around: Around,
 ) -> Result<(Raw<()>, Context)> {
     let (limits, everything) = ([around.before_limit, around.after_limit], <_>::default());
-    let [earlier, later] = Walk::around(reader, centre.cursor, limits, &everything).await?;
+    let [earlier, later] =
+        Walk::around(reader, centre.cursor, limits, &everything, Holes::EndIt).await?;
     let all = [std::slice::from_ref(centre), &earlier.entries, &later.entries].concat();
     let members = async {
         match around.include_profile {

@@ -32,6 +32,7 @@ use ruma::{
 
 use crate::{
     as_written::AsWritten,
+    gaps::Holes,
     long_lists,
     page_state::{self, Extent},
     paging::{LARGEST_PAGE, Relation, Walk, Walked},
@@ -111,7 +112,7 @@ async fn context(
     let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
     let limits = [limit / 2, limit - limit / 2];
     let [mut earlier, mut later] =
-        Walk::around(&mut reader, centre.cursor, limits, &body.filter).await?;
+        Walk::around(&mut reader, centre.cursor, limits, &body.filter, Holes::AreFilled).await?;
 
     let mut response = context::Response::new();
     (response.events_before, response.event, response.events_after) = futures::try_join!(

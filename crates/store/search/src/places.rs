@@ -1,38 +1,29 @@
 //! Shares a store's threads for searching among users, since one search can take many seconds.
 
-use std::{
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::time::Duration;
 
-use halyard_budget::{Holding, Places, Principal, overloaded};
+use halyard_budget::{Holding, Principal, overloaded};
 use halyard_model::Result;
-use parking_lot::Mutex;
+use halyard_runner::{Bounds, Place, Places};
 use ruma::{OwnedUserId, UserId};
-use rustc_hash::FxHashMap;
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
-};
+use tokio::time::timeout;
 
 /// A user may have a quarter of them.
 const MOST_WAITING: usize = 4096;
-/// So many users can each keep all cores busy before another waits.
-const THREADS_A_CORE: usize = 8;
+/// Besides two for each core, for users who have none.
+const SPARE_THREADS: usize = 32;
 /// By then nobody waits for the answer.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 pub struct SearchPlaces {
-    cores: usize,
-    admitted: Places,
-    threads: Arc<Semaphore>,
-    threads_of: Mutex<FxHashMap<OwnedUserId, Weak<Semaphore>>>,
+    admitted: halyard_budget::Places,
+    threads: Places<OwnedUserId>,
 }
 
 impl SearchPlaces {
     pub fn new(cores: usize) -> Self {
-        let threads = Arc::new(Semaphore::new(THREADS_A_CORE * cores));
-        Self { cores, admitted: Places::new(MOST_WAITING), threads, threads_of: <_>::default() }
+        let threads = Places::new(Bounds { all: 2 * cores, each: cores, spare: SPARE_THREADS });
+        Self { admitted: halyard_budget::Places::new(MOST_WAITING), threads }
     }
 
     pub fn admit(&self, user: &UserId) -> Result<Holding> {
@@ -40,20 +31,8 @@ impl SearchPlaces {
     }
 
     /// One user's searches get a thread for each core, and their others wait apart from everyone else's.
-    pub async fn run_for(&self, user: &UserId) -> Result<[OwnedSemaphorePermit; 2]> {
-        let own = {
-            let mut all = self.threads_of.lock();
-            all.retain(|_, threads| threads.strong_count() > 0);
-            let own = all.get(user).and_then(Weak::upgrade);
-            let own = own.unwrap_or_else(|| Arc::new(Semaphore::new(self.cores)));
-            all.insert(user.into(), Arc::downgrade(&own));
-            own
-        };
-        let one_of = async |threads: Arc<Semaphore>| {
-            threads.acquire_owned().await.expect("it is never closed")
-        };
-        let both = async { [one_of(own).await, one_of(self.threads.clone()).await] };
-        timeout(LONGEST_WAIT, both).await.map_err(|_| overloaded())
+    pub async fn run_for(&self, user: &UserId) -> Result<Place<OwnedUserId>> {
+        timeout(LONGEST_WAIT, self.threads.take(user.into())).await.map_err(|_| overloaded())
     }
 }
 

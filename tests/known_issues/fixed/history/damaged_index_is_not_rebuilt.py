@@ -4,12 +4,13 @@ While the node runs, a sector of each kind of file in its index turns to zeros. 
 a refusal. With `--control` there is no damage.
 """
 
+import asyncio
 import random
 import signal
 
 from cases import CONTROL, run
 from crowd import several
-from lone import count_found, lone
+from lone import count_found, lone, search
 from ops import say
 
 
@@ -28,8 +29,12 @@ async def case() -> str | None:
                     opened.write(bytes(min(512, file.stat().st_size // 4)))
         node.process.send_signal(signal.SIGCONT)
         for word in words[::25]:
-            if (count := await count_found(ann, f'"word {word}"')) != 1:
-                return f"a search for one message finds {count}"
+            for _ in range(60):
+                if (reply := await search(ann, f'"word {word}"')).status not in (429, 503):
+                    break
+                await asyncio.sleep(1)
+            if reply.status != 200 or reply.body["search_categories"]["room_events"]["count"] != 1:
+                return f"a search for a message gets {reply}"
     return None
 
 
