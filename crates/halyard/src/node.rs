@@ -1,6 +1,9 @@
 //! Starts a node's roles, in the order in which they depend on each other.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use halyard_account_api::import::Importer;
@@ -44,6 +47,7 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_CHECK: Duration = Duration::from_millis(250);
 const REPORT_ROOM_EVERY: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
+const ORIGINS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs a node until it is asked to stop.
 pub async fn run(config: Config) -> Result<()> {
@@ -87,6 +91,7 @@ pub struct Node {
     monitor: Monitor,
     draining: CancellationToken,
     serving_clients: TaskTracker,
+    services: OnceLock<Arc<Services>>,
 }
 
 impl Node {
@@ -154,6 +159,7 @@ impl Node {
             monitor,
             draining,
             serving_clients,
+            services: OnceLock::new(),
         })
     }
 
@@ -267,7 +273,7 @@ impl Node {
                 .await;
                 // By then the archive has shown whether history is lost.
                 drop(cluster.outlet().require_open().await);
-                halyard_http::keep_origins(services.clone());
+                halyard_http::keep_origins(self.services.get_or_init(|| services.clone()).clone());
                 halyard_room_api::serve_notices(&services);
                 halyard_push::start(services.clone());
                 halyard_room_api::send_delayed_events(services.clone());
@@ -394,6 +400,9 @@ impl Node {
             }
         };
         let _ = tokio::join!(resigned, timeout(DRAIN_TIMEOUT, self.serving_clients.wait()));
+        if let Some(services) = self.services.get() {
+            let _ = timeout(ORIGINS_TIMEOUT, services.hand_over_origins()).await;
+        }
         if let Some((_, host)) = &self.storage {
             let _ = timeout(HAND_OVER_TIMEOUT, host.shutdown()).await;
         }

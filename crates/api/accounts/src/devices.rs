@@ -1,6 +1,6 @@
 //! Listing, renaming and deleting a user's own devices. A bridge can also make one, and needs no password.
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, WithStatus};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services, WithStatus};
 use halyard_model::{Error, Holder, Life, Result, Session};
 use halyard_protocol::{
     accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, ListUses, NoteUse, RenameDevice},
@@ -29,14 +29,25 @@ pub fn check_name(name: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-async fn describe_all(ctx: &Ctx, user: OwnedUserId) -> Result<Vec<Value>> {
-    let mut uses = ctx.worker.sightings_of(&user);
-    if ctx.cluster.format() >= NoteUse::SINCE {
-        uses.extend(ctx.read(ListUses { user: user.clone() }).await?);
+/// Each of a user's devices, with when it was last used or logged in.
+pub async fn with_last_use(
+    services: &Services,
+    user: OwnedUserId,
+) -> Result<Vec<(DeviceInfo, u64)>> {
+    let mut uses = services.worker.sightings_of(&user);
+    if services.cluster.format() >= NoteUse::SINCE {
+        uses.extend(services.read(ListUses { user: user.clone() }).await?);
     }
-    let describe = |info: DeviceInfo| {
+    let with_use = |info: DeviceInfo| {
         let own = uses.iter().filter(|(device, _)| *device == info.device);
         let last_seen = own.map(|(_, ms)| *ms).fold(info.last_login_ts, u64::max);
+        (info, last_seen)
+    };
+    Ok(services.read(ListDevices { user }).await?.into_iter().map(with_use).collect())
+}
+
+async fn describe_all(ctx: &Ctx, user: OwnedUserId) -> Result<Vec<Value>> {
+    let describe = |(info, last_seen): (DeviceInfo, u64)| {
         // matrix-nio requires every field, and the spec's schema forbids nulls, so an unknown one is empty.
         json!({
             "device_id": info.device,
@@ -45,7 +56,7 @@ async fn describe_all(ctx: &Ctx, user: OwnedUserId) -> Result<Vec<Value>> {
             "last_seen_ts": last_seen,
         })
     };
-    Ok(ctx.read(ListDevices { user }).await?.into_iter().map(describe).collect())
+    Ok(with_last_use(ctx, user).await?.into_iter().map(describe).collect())
 }
 
 async fn list(

@@ -36,7 +36,7 @@ pub mod token_texts;
 pub mod unanswered;
 
 pub use aliases::{claim_alias, moderates, resolve_alias, resolve_or_provide_alias};
-pub use devices::check_name as check_device_name;
+pub use devices::{check_name as check_device_name, with_last_use as devices_with_last_use};
 pub use edus::receive_edus;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};

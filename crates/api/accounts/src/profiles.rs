@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed, endpoint};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{
     PROFILE_FIELDS_SINCE, Profile, ProfileField, ReadProfile, ReadProfileFields, SetProfile,
@@ -13,7 +13,7 @@ use ruma::{
     api::{
         client::profile::{
             delete_profile_field, get_avatar_url, get_display_name, get_profile, get_profile_field,
-            set_avatar_url, set_display_name, set_profile_field,
+            set_avatar_url, set_display_name,
         },
         federation::query::get_profile_information as query_profile,
     },
@@ -28,6 +28,9 @@ const AVATAR_URL: &str = "avatar_url";
 const MAX_FIELD_BYTES: usize = 1024;
 const MAX_NAME_BYTES: usize = 255;
 const PATIENCE_OF_AN_INVITE: Duration = Duration::from_secs(2);
+
+// `ruma`'s request takes a body with any other key for bad JSON.
+endpoint!(SetField: PUT "/_matrix/client/v3/profile/{user_id}/{field}");
 
 type Fields = JsonReply<JsonObject>;
 
@@ -110,10 +113,10 @@ async fn get_other_field(
 
 async fn set_other_field(
     ctx: Ctx,
-    Client { user, body, .. }: Client<set_profile_field::v3::Request>,
-) -> ApiResult<set_profile_field::v3::Response> {
-    check_own(&user, &body.user_id)?;
-    let (name, value) = (body.value.field_name().to_string(), Json::of(&body.value.value()));
+    Client { user, body: SetField(request), .. }: Client<SetField>,
+) -> ApiResult<Fields> {
+    let (owner, name) = (&request.path_args[0], request.path_args[1].clone());
+    check_own(&user, owner.as_str().try_into().map_err(Error::invalid_param)?)?;
     if name.len() > MAX_NAME_BYTES {
         let message = format!("A field's name has at most {MAX_NAME_BYTES} bytes");
         return Err(Error::refused(400, "M_KEY_TOO_LARGE", message).into());
@@ -124,8 +127,10 @@ async fn set_other_field(
         let message = "A field's name begins with a-z, and has only those, 0-9 and ._-";
         return Err(Error::invalid_param(message).into());
     }
+    let missing = || Error::refused(400, "M_MISSING_PARAM", format!("The body has no `{name}`"));
+    let value = Json::of(request.json::<JsonObject>()?.get(&name).ok_or_else(missing)?);
     write_other_field(&ctx, SetProfileField { user, name, value: Some(value) }).await?;
-    Ok(set_profile_field::v3::Response::new())
+    Ok(JsonReply(JsonObject::new()))
 }
 
 async fn delete_other_field(

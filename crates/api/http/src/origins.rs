@@ -2,7 +2,7 @@
 //! shorter ways, and are not looked at.
 //!
 //! A commit for each would cost more than the request, so an account's store is told about twice a day.
-//! Until then only this worker knows.
+//! Until then only this worker knows, and it hands that over as it stops.
 
 use std::{
     collections::HashMap,
@@ -10,18 +10,21 @@ use std::{
     hash::{BuildHasher, RandomState},
     net::IpAddr,
     ops::Range,
-    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::future::join_all;
-use halyard_model::{Result, Role, now_ms};
-use halyard_protocol::operating::{ListOrigins, NoteOrigins, Origin, RecallOrigins, SINCE};
-use http::{HeaderMap, header::USER_AGENT};
+use futures::{StreamExt, future::try_join_all, stream};
+use halyard_model::{Error, Result, Role, now_ms};
+use halyard_protocol::operating::{
+    HandOverOrigins, ListOrigins, NoteOrigins, Origin, RecallOrigins, SINCE,
+};
+use halyard_wire::WireError;
+use http::{Extensions, HeaderMap, header::USER_AGENT};
 use parking_lot::Mutex;
 use ruma::{DeviceId, OwnedUserId, UserId};
 
-use crate::{Ctx, Services};
+use crate::{Ctx, PeerAddress, Services, client_address};
 
 /// A device at an address is looked at once in each period of this length.
 const PERIOD_MS: u64 = 5 * 60_000;
@@ -31,6 +34,8 @@ const NOTED_AFTER_MS: Range<u64> = 3_600_000..24 * 3_600_000;
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_secs(600);
 const LONGEST_AGENT_BYTES: usize = 160;
 const SILENCE: Duration = Duration::from_secs(2);
+const USERS_A_CALL: usize = 500;
+const CALLS_AT_ONCE: usize = 64;
 
 pub struct Origins {
     key: RandomState,
@@ -38,12 +43,13 @@ pub struct Origins {
     marks: Box<[AtomicU32]>,
     /// Each with when it is due.
     unnoted: Mutex<HashMap<OwnedUserId, (u64, Vec<Origin>)>>,
+    is_leaving: AtomicBool,
 }
 
 impl Default for Origins {
     fn default() -> Self {
         let marks = (0..MARKS).map(|_| AtomicU32::new(0)).collect();
-        Self { key: RandomState::new(), marks, unnoted: Mutex::default() }
+        Self { key: RandomState::new(), marks, unnoted: Mutex::default(), is_leaving: false.into() }
     }
 }
 
@@ -59,9 +65,12 @@ impl Origins {
         let agent = String::from_utf8_lossy(&agent[..agent.len().min(LONGEST_AGENT_BYTES)]);
         let origin =
             Origin { device: device.into(), address, user_agent: agent.into(), last_seen_ms: ms };
-        let new = || (ms + rand::random_range(NOTED_AFTER_MS), Vec::new());
-        let mut unnoted = self.unnoted.lock();
-        Origin::merge(&mut unnoted.entry(user.into()).or_insert_with(new).1, [origin]);
+        self.keep(user.into(), [origin]);
+    }
+
+    fn keep(&self, user: OwnedUserId, origins: impl IntoIterator<Item = Origin>) {
+        let new = || (now_ms() + rand::random_range(NOTED_AFTER_MS), Vec::new());
+        Origin::merge(&mut self.unnoted.lock().entry(user).or_insert_with(new).1, origins);
     }
 
     fn of(&self, user: &UserId) -> Vec<Origin> {
@@ -87,6 +96,15 @@ impl Origins {
 pub fn keep_origins(ctx: Ctx) {
     let (network, asked) = (ctx.cluster.network().clone(), ctx.clone());
     network.on(move |RecallOrigins(user)| ready(asked.origins.of(&user)));
+    let heir = ctx.clone();
+    network.on(move |HandOverOrigins(notes)| {
+        let is_staying = !heir.origins.is_leaving.load(Relaxed);
+        notes
+            .into_iter()
+            .filter(|_| is_staying)
+            .for_each(|it| heir.origins.keep(it.user, it.origins));
+        ready(is_staying)
+    });
     network.spawn(async move {
         let Services { cluster, origins, .. } = &*ctx;
         loop {
@@ -103,19 +121,77 @@ pub fn keep_origins(ctx: Ctx) {
 }
 
 impl Services {
-    /// Newest first. Any worker may have served the user, so each that runs is asked.
+    /// For each request of a device's that has taken no shortcut.
+    pub fn note_origin(
+        &self,
+        user: &UserId,
+        device: &DeviceId,
+        head: &HeaderMap,
+        extensions: &Extensions,
+    ) {
+        if extensions.get::<PeerAddress>().is_some() {
+            self.origins.see(user, device, client_address(&self.settings, head, extensions), head);
+        }
+    }
+
+    /// As this worker stops. Another takes many users in one call, where the stores need a commit for each.
+    pub async fn hand_over_origins(&self) {
+        let Self { cluster, origins, .. } = self;
+        origins.is_leaving.store(true, Relaxed);
+        let (map, all) = (cluster.map(), origins.due(u64::MAX));
+        let others = map.nodes.iter().filter(|(name, it)| {
+            *name != cluster.name() && it.live && it.roles.contains(&Role::Sync)
+        });
+        let (mut heirs, mut left) = (others.cycle(), Vec::new());
+        for notes in all.chunks(USERS_A_CALL) {
+            let is_taken = match heirs.next() {
+                Some((_, heir)) => {
+                    cluster
+                        .network()
+                        .call_unless_silent(
+                            &heir.address,
+                            HandOverOrigins(notes.into()),
+                            SILENCE / 4,
+                        )
+                        .await
+                }
+                None => Ok(false),
+            };
+            if !is_taken.unwrap_or(false) && cluster.format() >= SINCE {
+                left.extend_from_slice(notes);
+            }
+        }
+        stream::iter(left)
+            .for_each_concurrent(CALLS_AT_ONCE, |note| async { drop(cluster.write(note).await) })
+            .await;
+    }
+
+    /// Newest first. Any worker may have served the user, so each is asked. One that has ended knows nothing more.
     pub async fn origins_of(&self, user: &UserId) -> Result<Vec<Origin>> {
         let (map, network) = (self.cluster.map(), self.cluster.network());
-        let workers = map.nodes.values().filter(|it| it.live && it.roles.contains(&Role::Sync));
-        let ask =
-            |address| network.call_unless_silent(address, RecallOrigins(user.into()), SILENCE);
-        let recalled = join_all(Vec::from_iter(workers.map(|it| ask(&it.address)))).await;
+        let workers = map.nodes.iter().filter(|(_, it)| it.roles.contains(&Role::Sync));
+        let ask = |(name, node): (&String, &halyard_model::Node)| {
+            let (name, call) = (
+                name.clone(),
+                network.call_unless_silent(&node.address, RecallOrigins(user.into()), SILENCE),
+            );
+            async move {
+                match call.await {
+                    Ok(origins) => Ok(origins),
+                    Err(WireError::Disconnected(_) | WireError::Unhandled) => Ok(Vec::new()),
+                    Err(_) => Err(Error::unavailable(format!(
+                        "the sync node {name} may know of further addresses, and does not answer"
+                    ))),
+                }
+            }
+        };
+        let recalled = try_join_all(Vec::from_iter(workers.map(ask))).await?;
         // After the workers, since they forget what they have noted.
         let mut all = match self.cluster.format() >= SINCE {
             true => self.read(ListOrigins { user: user.into() }).await?,
             false => Vec::new(),
         };
-        Origin::merge(&mut all, recalled.into_iter().flatten().flatten());
+        Origin::merge(&mut all, recalled.into_iter().flatten());
         Ok(all)
     }
 }

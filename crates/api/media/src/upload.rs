@@ -135,6 +135,7 @@ async fn upload(
         match access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default()) {
             Ok(token) => {
                 let (hash, device) = (token.hash, ctx.worker.authenticate(token).await?);
+                ctx.note_origin(&device.user, &device.device, &head.headers, &head.extensions);
                 (device.user, AskingSession::new(device.device, hash), device.is_suspended, true)
             }
             Err(_) => {

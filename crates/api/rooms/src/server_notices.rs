@@ -2,6 +2,7 @@
 //! only the server speaks.
 //!
 //! That room's id follows from the user's, so nothing records it, and any attempt makes or finds the same one.
+//! Once an operator has shut that room, the next of a series takes its place.
 
 use halyard_http::{Ctx, Services};
 use halyard_model::{AccountData, Error, Json, Membership, Result, Transaction};
@@ -10,6 +11,7 @@ use halyard_protocol::{
     bridges::ReadSessionForBridge,
     history::RoomOf,
     operating::SendNotice,
+    purging::ReadShutdown,
     rooms::{Draft, ImportRoom, SendEvent, SendEvents},
     sign_on::{CreateAccountFor, ExternalId, account_of_the_server},
 };
@@ -27,6 +29,7 @@ const NAME: &str = "Server notices";
 const SENDER: &str = "_server";
 const TAG: &str = "m.server_notice";
 const NAMES_TRIED: usize = 100;
+const ROOMS_TRIED: usize = 1000;
 
 /// For `halyard admin`, which cannot sign events.
 pub fn serve_notices(ctx: &Ctx) {
@@ -110,7 +113,7 @@ async fn sender(services: &Services) -> Result<AccountFacts> {
     Err(Error::forbidden("Every name that could send notices is taken"))
 }
 
-/// With the events that bring the user back, if they have left it.
+/// With the events that bring the user in, unless they are. A new room lacks them, since it may refuse the notice.
 async fn room_for(
     services: &Services,
     sender: &AccountFacts,
@@ -123,15 +126,8 @@ async fn room_for(
     request.creation_content = Some((&Json::of(&json!({"m.federate": false}))).into());
     request.power_level_content_override = Some((&Json::of(&json!({"users_default": -10}))).into());
     let new_room = NewRoom::new(&request, &sender.user)?;
-    let nonce = services.sign_on.lasting_seal.digest(&format!("notices for {}", to.user));
-    let made_at = UInt::new_saturating(sender.created_ts.unwrap_or_default());
-    let (room, create) = create_event_from(
-        services,
-        &new_room,
-        &format!("{nonce:x}"),
-        MilliSecondsSinceUnixEpoch(made_at),
-    )?;
-
+    let made_at =
+        MilliSecondsSinceUnixEpoch(UInt::new_saturating(sender.created_ts.unwrap_or_default()));
     let join = |it: &AccountFacts| {
         MemberChange::own(&it.user, Membership::Join, None).draft_with(it.profile.clone())
     };
@@ -140,18 +136,25 @@ async fn room_for(
         ..MemberChange::own(&to.user, Membership::Invite, None)
     };
     let entry = [invite.draft_with(to.profile.clone()), join(&to)];
-    let standing = services.read(RoomOf { room: room.clone(), user: to.user.clone() }).await?;
-    match standing.map(|it| it.membership()) {
-        Some(Some(Membership::Join)) => {}
-        Some(_) => return Ok((room, entry.into())),
-        None => {
-            let drafts = [new_room.drafts(join(sender).content, None)?, entry.into()].concat();
-            let version = new_room.version;
+    for nth in 1..=ROOMS_TRIED {
+        let number = if nth == 1 { String::new() } else { format!(" {nth}") };
+        let nonce =
+            services.sign_on.lasting_seal.digest(&format!("notices{number} for {}", to.user));
+        let (room, create) =
+            create_event_from(services, &new_room, &format!("{nonce:x}"), made_at)?;
+        let standing = services.read(RoomOf { room: room.clone(), user: to.user.clone() }).await?;
+        if standing.is_some_and(|it| it.membership() == Some(Membership::Join)) {
+            return Ok((room, Vec::new()));
+        }
+        if services.read(ReadShutdown { room: room.clone() }).await?.is_none() {
+            let (version, drafts) =
+                (new_room.version.clone(), new_room.drafts(join(sender).content, None)?);
             let import = ImportRoom { room: room.clone(), version, create, drafts, alias: None };
             services.cluster.import(vec![import]).await?.remove(0)?;
+            return Ok((room, entry.into()));
         }
     }
-    Ok((room, Vec::new()))
+    Err(Error::forbidden("Too many of this user's rooms of notices have been shut"))
 }
 
 /// Clients put such a room in a section of its own.

@@ -51,6 +51,15 @@ pub struct ListOrigins {
 }
 request!(Query ListOrigins by user -> Vec<Origin>);
 
+/// From a worker that stops to another, which replies false if it is stopping too.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct HandOverOrigins(pub Vec<NoteOrigins>);
+
+impl Message for HandOverOrigins {
+    const NAME: &'static str = "worker.HandOverOrigins";
+    type Reply = bool;
+}
+
 /// Asks a worker for those that it has yet to note.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RecallOrigins(pub OwnedUserId);

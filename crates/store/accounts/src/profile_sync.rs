@@ -46,7 +46,7 @@ impl Job for CheckNewcomers {
     const NAME: &'static str = "CheckNewcomers";
 }
 
-/// A room's state has brought back these local users' memberships, which are not new.
+/// A room's state has brought back these local users' memberships, which are not new, or has invited them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct CheckReturned {
     room: OwnedRoomId,
@@ -108,7 +108,9 @@ pub fn note_newcomers(
         let user = UserId::parse(&delta.key.key).ok().filter(|user| user.server_name() == us)?;
         // An invite from outside is in no timeline, and was checked when it came.
         let is_shown = matches!(event.unsigned.extra, Extra::StrippedState(_));
-        (!is_shown && !new.contains(&event.id)).then_some(user)
+        // Any other invite may have been on its way while its invitee's account was closed.
+        let is_invite = event.membership == Some(Membership::Invite);
+        (!is_shown && (is_invite || !new.contains(&event.id))).then_some(user)
     });
     note_returned(txn, room, Vec::from_iter(returned));
 }

@@ -1,35 +1,37 @@
 //! An account's devices.
 
-use halyard_account_api::check_device_name;
+use halyard_account_api::{check_device_name, devices_with_last_use};
 use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice};
+use halyard_protocol::accounts::{DeleteDevices, DeviceInfo, Devices, RenameDevice};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::api::{Answer, Call, answer, done};
 
-/// Use is recorded only roughly, and not at all by earlier releases, so there is no `last_seen_ts`.
-/// By a null or a date that is too old, `synadm` would delete devices that are in use.
-fn describe(user: &UserId, device: &DeviceInfo) -> Value {
+/// With when it was last used.
+type Device = (DeviceInfo, u64);
+
+fn describe(user: &UserId, (device, last_seen_ts): &Device) -> Value {
     json!({
         "user_id": user,
         "device_id": device.device,
         "display_name": device.display_name,
+        "last_seen_ts": last_seen_ts,
         "last_seen_ip": null,
         "last_seen_user_agent": null,
         "org.halyard.last_login_ts": device.last_login_ts,
     })
 }
 
-async fn all(call: &Call) -> Result<(OwnedUserId, Vec<DeviceInfo>)> {
+async fn all(call: &Call) -> Result<(OwnedUserId, Vec<Device>)> {
     let user = call.account().await?.user;
-    Ok((user.clone(), call.read(ListDevices { user }).await?))
+    Ok((user.clone(), devices_with_last_use(&call.ctx, user).await?))
 }
 
-async fn named(call: &Call) -> Result<(OwnedUserId, DeviceInfo)> {
+async fn named(call: &Call) -> Result<(OwnedUserId, Device)> {
     let ((user, all), id) = (all(call).await?, call.argument::<String>(1)?);
-    let found = all.into_iter().find(|it| it.device == id);
+    let found = all.into_iter().find(|it| it.0.device == id);
     Ok((user, found.ok_or_else(|| Error::not_found("There is no such device"))?))
 }
 
@@ -51,7 +53,7 @@ pub async fn rename(call: Call) -> Answer {
     }
     let Body { display_name } = call.body()?;
     check_device_name(display_name.as_deref())?;
-    let (user, DeviceInfo { device, .. }) = named(&call).await?;
+    let (user, (DeviceInfo { device, .. }, _)) = named(&call).await?;
     call.cluster().write(RenameDevice { user, device, display_name }).await.map(done)
 }
 

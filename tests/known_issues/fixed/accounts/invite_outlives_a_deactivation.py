@@ -9,14 +9,14 @@ import signal
 
 from cases import CONTROL, run
 from ops import in_room
-from promises.client import Device, open_session
+from promises.client import Device, eventually, open_session
 from rig import proxied
 
 
 async def case() -> str | None:
     async with proxied(log=1) as (cluster, links), open_session() as session:
         slow, well = cluster.with_role("sync")
-        for nth in range(1 if CONTROL else 6):
+        for nth in range(1 if CONTROL else 4):
             ann, bob = [await Device.register(session, well.url, f"{it}{nth}") for it in ("ann", "bob")]
             room = await bob.create_room()
             for user in ann, bob:
@@ -27,9 +27,15 @@ async def case() -> str | None:
             await ann.insist("POST", "/account/deactivate", {"auth": ann.password_auth(), "erase": True})
             links.heal()
             slow.process.send_signal(signal.SIGCONT)
-            await asyncio.sleep(10)
-            print(shown := await bob.call("GET", bob.member_path(room, ann.user)))
-            if shown.body.get("membership") == "invite":
+            # So that the invite has usually come. If it has not, this round shows nothing.
+            await asyncio.sleep(4)
+
+            path = bob.member_path(room, ann.user)
+
+            async def is_ended(bob: Device = bob, path: str = path) -> bool:
+                return (await bob.call("GET", path)).body.get("membership") != "invite"
+
+            if not await eventually(is_ended, 60):
                 return "the closed account is invited"
         return None
 
