@@ -1,5 +1,7 @@
 # Presence
 
+The table and the tree are as described here. Who sees a user, and how devices are corrected, [has since been replaced](presence-from-memberships.md).
+
 ## The problem
 
 Presence was the largest thing that Synapse's users have and ours lacked. It is also what Synapse's large operators turn off first, because
@@ -60,7 +62,7 @@ changed after it was then sent without its rooms. A page now has two cursors: ho
 | Upgrades | Nothing runs before the finalize, so no older worker sees a mark or is called |
 | Moves | Synapse's presence and status messages are not imported |
 
-`crates/sync/presence/src/tests.rs` plays clusters of up to 400 workers on a paused clock, with deaths, restarts and cuts.
+`crates/sync/presence/src/tests/mod.rs` plays clusters of up to 400 workers on a paused clock, with deaths, restarts and cuts.
 
 ## Measured
 

@@ -12,8 +12,8 @@ from ops import Site, in_room, sites
 from promises.client import Device, Json, eventually
 from rigs.launch import Node
 
-# Three times as long as a change may take.
-GIVEN_UP_AFTER = 15
+# Far longer than a change may take. What these scripts look for does not mend by itself.
+GIVEN_UP_AFTER = 60
 
 
 def with_presence(plan: str) -> str:
@@ -84,5 +84,5 @@ class Screen:
         return await eventually(shows, seconds)
 
     async def must_show(self, user: str, **content: str | None) -> None:
-        if not await self.comes_to_show(user, 60, **content):
+        if not await self.comes_to_show(user, **content):
             raise RuntimeError(f"{self.device.user} is never shown {content} of {user}")

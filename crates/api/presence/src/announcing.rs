@@ -1,8 +1,8 @@
-//! Tells the other servers in a user's small rooms. Like typing, it is in no queue and may be lost.
+//! Tells the other servers in a user's small rooms. Like typing, it is in no queue, so a server that is down misses it.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use halyard_model::Json;
 use halyard_presence::Announcement;
 use halyard_protocol::history::ReadServers;
@@ -17,7 +17,6 @@ use crate::Keeper;
 const GATHERED_FOR: Duration = Duration::from_millis(500);
 /// Beyond this, users wait for the next round.
 const ROOMS_A_ROUND: usize = 500;
-const READS_AT_ONCE: usize = 32;
 const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// With the longest messages, an EDU then stays within the size of an event.
 const UPDATES_AN_EDU: usize = 50;
@@ -26,19 +25,18 @@ impl Keeper {
     pub(crate) async fn announce(&self) {
         loop {
             sleep(GATHERED_FOR).await;
-            let mut rooms = FxHashSet::default();
-            let fits = |_: &_, it: &mut Announcement| {
-                let fits = rooms.len() < ROOMS_A_ROUND;
-                rooms.extend(it.rooms.iter().filter(|_| fits).cloned());
-                fits
-            };
-            let round = Vec::from_iter(self.unannounced.lock().extract_if(fits).map(|(_, it)| it));
+            let (round, rooms) = self.next_round();
             let servers = self.servers_in(rooms).await;
             let mut updates = BTreeMap::<_, Vec<Value>>::new();
-            for Announcement { local, rooms } in round {
-                let own = FxHashSet::from_iter(rooms.iter().flat_map(|room| &servers[room]));
-                let others = own.into_iter().filter(|it| **it != self.ctx.server_name).cloned();
-                let (update, untold) = self.presence.announce(&local, others.collect());
+            for announcement in round {
+                let read = || announcement.rooms.iter().map(|room| servers[room].as_ref());
+                let (own, are_all) = (
+                    FxHashSet::from_iter(read().flatten().flatten()),
+                    read().all(|it| it.is_some()),
+                );
+                let others =
+                    own.into_iter().filter(|it| **it != self.ctx.server_name).cloned().collect();
+                let (update, untold) = self.presence.announce(announcement, others, are_all);
                 untold
                     .into_iter()
                     .for_each(|it| updates.entry(it).or_default().push(update.clone()));
@@ -50,17 +48,38 @@ impl Keeper {
         }
     }
 
-    /// Read anew each time, so a server that has left a room hears no more. One that cannot be read has none.
+    /// Those that have waited longest, and their rooms.
+    fn next_round(&self) -> (Vec<Announcement>, FxHashSet<OwnedRoomId>) {
+        let (mut round, mut rooms) = (Vec::new(), FxHashSet::default());
+        let mut unannounced = self.unannounced.lock();
+        let mut line = Vec::from_iter(unannounced.iter().map(|(user, it)| (it.0, user.clone())));
+        line.sort_unstable();
+        for (_, user) in line {
+            if rooms.len() < ROOMS_A_ROUND
+                && let Some((_, announcement)) = unannounced.remove(&user)
+            {
+                rooms.extend(announcement.rooms.iter().cloned());
+                round.push(announcement);
+            }
+        }
+        (round, rooms)
+    }
+
+    /// Read anew each time, so a server that has left a room hears no more. `None` for a room that cannot be read.
     async fn servers_in(
         &self,
         rooms: FxHashSet<OwnedRoomId>,
-    ) -> FxHashMap<OwnedRoomId, Vec<OwnedServerName>> {
-        let log = &self.ctx.feed.current();
+    ) -> FxHashMap<OwnedRoomId, Option<Vec<OwnedServerName>>> {
+        let (cluster, log) = (&self.ctx.cluster, &self.ctx.feed.current());
         let reads = Vec::from_iter(rooms.into_iter().map(|room| async move {
-            let read = self.ctx.cluster.read(log, ReadServers { room: room.clone() });
-            (room, timeout(READ_PATIENCE, read).await.ok().and_then(Result::ok).unwrap_or_default())
+            let partition = log.map.partition_of(room.as_str());
+            if cluster.is_down(partition) {
+                return (room, None);
+            }
+            let read = cluster.read_in_batch(log, partition, ReadServers { room: room.clone() });
+            (room, timeout(READ_PATIENCE, read).await.ok().and_then(Result::ok))
         }));
-        stream::iter(reads).buffer_unordered(READS_AT_ONCE).collect().await
+        join_all(reads).await.into_iter().collect()
     }
 }
 

@@ -68,19 +68,28 @@ async fn set(keeper: Option<&Keeper>, request: Client<set::Request>) -> ApiResul
         .into());
     }
     keeper.until_ready().await?;
-    let mut circle = keeper.circle(&user).await?;
-    if circle.message != message {
+    let stored = match ctx.worker.circle_at_hand(&user) {
+        Some(circle) => circle.message,
+        None => ctx.worker.status_message(&ctx.feed.current(), &user).await?.flatten(),
+    };
+    let is_new = stored != message;
+    if is_new {
         let content =
             Json::of(&message.as_ref().map_or(json!({}), |text| json!({ "status_msg": text })));
         let data = AccountData { room: None, kind: PRESENCE_MESSAGE.into(), content };
         ctx.cluster.write(SetAccountData { user: user.clone(), data }).await?;
-        // The next review reads the message from this worker's cache.
         ctx.worker.pass_fence().await?;
-        circle.message = message;
     }
     let local = presence.local(&user);
     presence.set_by_hand(&local, state);
-    keeper.settle(&local, Some(&circle));
+    presence.settle(&local, &keeper.workers());
+    if is_new {
+        // The log tells every worker. This only lets the next sync here have it already.
+        presence.note_message(&local);
+        if let Some(doubt) = presence.doubt_of(&user) {
+            _ = keeper.read_message(&doubt).await;
+        }
+    }
     Ok(set::Response::new())
 }
 

@@ -4,13 +4,15 @@
 //! | Module | Job |
 //! |---|---|
 //! | `endpoints` | Sets and reads one user's presence |
-//! | `upkeep` | Ticks, follows the log, and reads users' rooms |
+//! | `upkeep` | Ticks, and follows the log |
+//! | `reading` | Reads users' rooms and messages |
 //! | `gossip` | Calls this worker's parent |
 //! | `announcing` | Tells other servers |
 
 mod announcing;
 mod endpoints;
 mod gossip;
+mod reading;
 mod upkeep;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use halyard_presence::{Announcement, Circle, Local, Presence, SINCE, Workers};
 use parking_lot::Mutex;
 use ruma::{OwnedUserId, UserId};
 use rustc_hash::FxHashMap;
+use tokio::{sync::mpsc, time::Instant};
 
 /// One worker's.
 struct Keeper {
@@ -28,8 +31,8 @@ struct Keeper {
     presence: Arc<Presence>,
     /// With the version of the map that they were read from.
     workers: Mutex<(Option<u64>, Arc<Workers>)>,
-    /// A user's later one replaces an earlier one.
-    unannounced: Mutex<FxHashMap<OwnedUserId, Announcement>>,
+    /// A user's later one replaces an earlier one, and keeps the time since which that has waited.
+    unannounced: Mutex<FxHashMap<OwnedUserId, (Instant, Announcement)>>,
 }
 
 /// Once for a node. While presence is off, nothing runs and everyone is offline.
@@ -54,9 +57,14 @@ impl Keeper {
         let (network, mut maps) = (self.ctx.cluster.network(), self.ctx.cluster.watch_map());
         if maps.wait_for(|map| map.format() >= SINCE).await.is_ok() {
             self.answer_children();
+            self.ctx.cluster.after_handover(self.hand_over());
             network.spawn(self.call_parent());
             network.spawn(self.announce());
-            self.keep_up().await;
+            let (to_read, unread) = mpsc::unbounded_channel();
+            network.spawn(self.review_after_reading(unread));
+            network.spawn(self.take_received());
+            network.spawn(self.read_messages());
+            tokio::join!(self.tick(to_read), self.follow_log(), self.sweep());
         }
     }
 
@@ -66,21 +74,24 @@ impl Keeper {
             let live =
                 map.nodes.iter().filter(|(_, node)| node.live && node.roles.contains(&Role::Sync));
             let shards = map.deal_or_even().holding(self.ctx.cluster.name()).owned.clone();
-            known.1 = Arc::new(Workers::new(live.map(|(name, _)| name.as_str()), shards));
+            known.1 =
+                Arc::new(Workers::new(live.map(|(name, _)| name.as_str()), shards, map.format()));
         }
         known.1.clone()
     }
 
     async fn circle(&self, user: &UserId) -> Result<Circle> {
-        self.ctx.worker.circle(user, self.ctx.is_local(user)).await
+        self.ctx.worker.circle(user, self.ctx.is_local(user), false).await
     }
 
-    fn settle(&self, local: &Arc<Local>, circle: Option<&Circle>) {
+    fn review(&self, local: &Arc<Local>, circle: Option<&Circle>) {
         let is_federated = |room: &ruma::OwnedRoomId| self.ctx.worker.may_be_federated(room);
         if let Some(announcement) =
-            self.presence.settle(local, circle, &self.workers(), is_federated)
+            self.presence.review(local, circle, &self.workers(), is_federated)
         {
-            self.unannounced.lock().insert(local.user.clone(), announcement);
+            let mut unannounced = self.unannounced.lock();
+            let since = unannounced.get(&local.user).map_or_else(Instant::now, |(since, _)| *since);
+            unannounced.insert(local.user.clone(), (since, announcement));
         }
     }
 }

@@ -4,7 +4,7 @@
 //! which is ahead of a reader still answers as of the reader's position.
 
 use halyard_model::{
-    AccountChange, AccountData, CommitNo, Error, INVITE_PERMISSION, Json, PRESENCE_MESSAGE,
+    AccountChange, AccountData, CommitNo, Error, Hint, INVITE_PERMISSION, Json, PRESENCE_MESSAGE,
     Position, Result,
 };
 use halyard_partition::{Builder, Rows, THIS_COMMIT, Txn, View};
@@ -134,8 +134,17 @@ pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     DATA_REVISIONS.put(txn, (user, room, kind), revision);
     put_content(txn, user, room, kind, revision, &data.content);
     DATA_BY_COMMIT.put(txn, (user, THIS_COMMIT, room, kind), &());
-    txn.publish_account(user, AccountChange::Data(data));
+    publish(txn, user, data);
     Ok(())
+}
+
+fn publish(txn: &mut Txn, user: &UserId, data: AccountData) {
+    // Every worker that shows the user's presence reads it again.
+    let is_shown = data.room.is_none() && data.kind == PRESENCE_MESSAGE;
+    txn.publish_account(user, AccountChange::Data(data));
+    if is_shown {
+        txn.name_in_record(Hint::of(PRESENCE_MESSAGE));
+    }
 }
 
 /// Deletes up to `most` pieces and as many filters, and says how many. No device is left to be told.
@@ -164,7 +173,7 @@ pub fn keep_only(
         // A worker may hold it.
         if id.is_none() && SETTINGS.contains(&&*kind) {
             let data = AccountData { room: None, kind, content: Json::empty_object() };
-            txn.publish_account(user, AccountChange::Data(data));
+            publish(txn, user, data);
         }
     }
     Ok(())

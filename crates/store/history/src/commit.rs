@@ -83,6 +83,8 @@ pub fn commit(
     members::apply(txn, room, &moves, &mut body.totals);
     let newcomers = moves.iter().filter(|it| it.from.is_none() && !is_local(&it.user));
     let mut newcomers = Vec::from_iter(newcomers.map(|it| Hint::of(it.user.as_str())));
+    let have_remotes_moved =
+        moves.iter().any(|it| it.gain(Membership::Join) != 0 && !is_local(&it.user));
     moves.retain(|change| is_local(&change.user));
     crate::seats::follow(txn, room, &moves);
 
@@ -137,8 +139,8 @@ pub fn commit(
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
     let is_empty = body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty();
     if !is_empty || body.totals.late_listings != before.late_listings {
-        // Workers' rosters then hold these users, and the room.
-        if !newcomers.is_empty() {
+        // Workers' rosters then hold these users, and the room. Its servers may have changed.
+        if !newcomers.is_empty() || have_remotes_moved {
             newcomers.push(Hint::of(room.as_str()));
         }
         let users = moves.iter().map(|change| Hint::of(change.user.as_str()));

@@ -45,13 +45,16 @@ pub struct Filter {
 struct PresenceFilter {
     senders: Lists<OwnedUserId>,
     limit: Option<usize>,
+    hash: u32,
 }
 
 impl From<filter::Filter> for PresenceFilter {
     fn from(mut written: filter::Filter) -> Self {
         let senders = Lists::new(written.senders.take(), std::mem::take(&mut written.not_senders));
         let rest = EventFilter::from(written);
-        Self { senders, limit: Some(if rest.allows_type("m.presence") { rest.limit } else { 0 }) }
+        let limit = if rest.allows_type("m.presence") { rest.limit } else { 0 };
+        let hash = senders.hash() ^ !u32::try_from(limit).unwrap_or(u32::MAX);
+        Self { senders, limit: Some(limit), hash }
     }
 }
 
@@ -144,6 +147,11 @@ impl Filter {
     /// The most events of presence in an answer.
     pub fn presence_limit(&self) -> usize {
         self.presence.limit.unwrap_or(usize::MAX)
+    }
+
+    /// Of what it lets through of presence. It is the same on every node, and 0 for everything.
+    pub fn presence_hash(&self) -> u32 {
+        self.presence.hash
     }
 
     pub fn allows_presence_of(&self, user: &UserId) -> bool {

@@ -10,11 +10,14 @@ use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::json;
 
+use crate::sieve::hash_of_names;
+
 const IGNORED_USERS: &str = "m.ignored_user_list";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     pub(crate) ignored: Arc<Ignored>,
+    ignored_hash: u32,
     blocks_invites: bool,
     counting: Counting,
 }
@@ -68,6 +71,7 @@ impl Settings {
                 let users = data.content.get("ignored_users").fields().map(|(user, _)| user);
                 self.ignored =
                     Arc::new(users.filter_map(|user| UserId::parse(&*user).ok()).collect());
+                self.ignored_hash = hash_of_names(self.ignored.iter(), 0);
                 self.counting = self.counting.with_ignored(self.ignored.clone());
             }
             INVITE_PERMISSION => self.blocks_invites = blocks_invites(&data.content),
@@ -85,6 +89,11 @@ impl Settings {
 
     pub fn ignores_invites_of(&self, user: &UserId) -> bool {
         self.blocks_invites || self.ignores(user)
+    }
+
+    /// The same on every node, and 0 if nobody is ignored.
+    pub fn ignored_hash(&self) -> u32 {
+        self.ignored_hash
     }
 
     pub fn ignores(&self, user: &UserId) -> bool {

@@ -33,6 +33,12 @@ impl<T> Default for Lists<T> {
     }
 }
 
+/// The same on every node, and `start` if there are none.
+pub(crate) fn hash_of_names(names: impl IntoIterator<Item: AsRef<str>>, start: u32) -> u32 {
+    let mix = |hash: u32, name| hash.wrapping_mul(31).wrapping_add(name);
+    names.into_iter().map(|name| halyard_model::Hint::of(name.as_ref()).0).fold(start, mix)
+}
+
 impl<T: AsRef<str>> Lists<T> {
     pub fn new(mut only: Option<Vec<T>>, mut never: Vec<T>) -> Self {
         for list in only.iter_mut().chain([&mut never]) {
@@ -43,6 +49,12 @@ impl<T: AsRef<str>> Lists<T> {
 
     pub fn allow(&self, name: &str) -> bool {
         !has(&self.never, name) && self.only.as_ref().is_none_or(|only| has(only, name))
+    }
+
+    /// 0 if they allow all.
+    pub fn hash(&self) -> u32 {
+        let only = self.only.as_ref().map_or(0, |only| hash_of_names(only, 1));
+        hash_of_names(&self.never, only.rotate_left(16))
     }
 
     pub fn allow_all(&self) -> bool {

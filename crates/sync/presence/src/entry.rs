@@ -102,8 +102,7 @@ impl WorkerId {
     }
 }
 
-/// A hash of a room's id. Its key is secret, so nobody can choose an id that passes for another. A user's
-/// own id stands for a room in which they are alone, so their devices see their own presence.
+/// A hash of a room's id, for [`Rooms`]. A user's own id stands for a room in which they are alone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RoomKey(#[serde(with = "as_bytes")] u64);
 
@@ -195,7 +194,8 @@ impl Claim {
     }
 }
 
-/// Those whose members see the user, in order. They have a version of their own, so they travel only when they change.
+/// A user's small rooms, in order. Only workers from before format 8 go by these, so they are written only until
+/// then. They have a version of their own, so they travel only when they change.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rooms {
     pub version: Version,

@@ -3,6 +3,9 @@
 //! A change may come twice or by two ways, and the table takes it once. So a worker that turns to another
 //! parent only goes back a little in time, and nobody has to lead.
 //!
+//! That is enough after one failure. After several, each of the two may have missed older changes. So they also
+//! [go through](Edge::take_audit) their whole tables once, at leisure.
+//!
 //! That needs both to have the same history. A worker that has just started has none, and copies that of
 //! the first *elder* that it meets. Only when all have started together does one begin an empty table.
 
@@ -70,6 +73,15 @@ pub struct Edge {
     sent: Cursor,
     /// How far the call that is under way sends, and whether that is all.
     sending: (Cursor, bool),
+    is_audited: bool,
+}
+
+impl Edge {
+    /// Once for each worker with which this has come level: a second edge to it, from the beginning of time.
+    pub fn take_audit(&mut self) -> Option<Self> {
+        let is_due = !std::mem::replace(&mut self.is_audited, true);
+        is_due.then(|| Self { peer: self.peer, ..Self::default() })
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -217,7 +229,8 @@ fn begin_anew(table: &mut Table, edge: &mut Edge, other: Greeting, address: &str
     let is_copy = meet(table, other, address.into());
     let from = Cursor::at(if is_copy { 0 } else { table.complete.saturating_sub(SLACK) });
     let peer = Some((other.process, other.born));
-    *edge = Edge { peer, is_copy, read: from, sent: from, sending: (from, false) };
+    *edge =
+        Edge { peer, is_copy, read: from, sent: from, sending: (from, false), is_audited: false };
     let is_alike = other.born.is_some() && other.born == usable(table);
     if is_copy || is_alike { Progress::Behind } else { Progress::Refused }
 }

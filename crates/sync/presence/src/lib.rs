@@ -6,23 +6,29 @@
 //! |---|---|
 //! | `local` | What a user's devices at this worker last said |
 //! | `holding` | Turns that into changes of the table. One worker *holds* each user who is not offline |
-//! | `remote` | The same for what other servers say |
+//! | `reviewing` | What other servers are to be told of a local user |
+//! | `remote` | What they say of theirs |
 //! | `tree`, `gossip` | Carry the changes to all workers. Of two changes of one user, the later wins everywhere |
-//! | `viewing` | What a device is told, and when that alone ends its poll |
-//! | `leaving` | What it is told once its user has left a room |
+//! | `rolls`, `picture` | Who is in a small room at a position of the log, and so whom a user sees there |
+//! | `members` | Those who are seen, with their accounts' messages |
+//! | `mark`, `viewing` | What a device holds, what it is told, and when that alone ends its poll |
 //!
-//! An entry lists its user's small rooms, and only their members are told of it. That keeps it private, and
-//! bounds how many are told.
+//! The table does not say who may see a user. That is worked out for each answer, from the memberships that the
+//! rest of the answer is made from.
 //!
-//! Locks are taken in the order: the list of locals, one local, the table.
+//! Locks are taken in the order: the list of locals, one local, the shelves, the table, one member or roll.
 
 mod clock;
 mod entry;
 mod gossip;
 mod holding;
-mod leaving;
 mod local;
+mod mark;
+mod members;
+mod picture;
 mod remote;
+mod reviewing;
+mod rolls;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -30,38 +36,40 @@ mod tree;
 mod viewing;
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use halyard_model::Format;
 use parking_lot::{Mutex, RwLock};
-use ruma::{OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedServerName, OwnedUserId, UserId};
 use rustc_hash::FxHashMap;
 
 use crate::{
-    clock::Clock,
-    entry::{RoomKey, WorkerId},
-    remote::Inbox,
-    table::Table,
+    clock::Clock, entry::WorkerId, holding::Pauses, remote::Inbox, rolls::Shelves, table::Table,
 };
 pub use crate::{
     entry::{MOST_MESSAGE_BYTES, State, Status},
     gossip::{Ask, Edge, Progress, Reply},
-    holding::{Announcement, Circle, Workers},
-    leaving::Leave,
+    holding::Workers,
     local::{Local, Stay},
+    mark::{Mark, carried_over, position_of},
+    members::Doubt,
+    picture::OwnRooms,
     remote::Received,
-    tree::parents,
-    viewing::{Mark, Told, Viewer},
+    reviewing::{Announcement, Circle},
+    rolls::{Outline, OwnRoom, Reading, Shelf},
+    tree::{neighbours, parents},
+    viewing::{Showing, Sight, Told, Viewer, offline},
 };
 
 /// Tokens and workers' messages have presence from this format on.
 pub const SINCE: Format = Format(7);
+/// From this format on, no worker needs the table to list users' rooms.
+pub const WITHOUT_ROOMS_SINCE: Format = Format(8);
 /// How often a worker is to call [`Presence::tick`], and to talk to its parent.
 pub const TICK: Duration = Duration::from_millis(250);
 /// A room with more members carries no presence. Its cost would grow with the square of their number.
@@ -92,10 +100,12 @@ pub struct Presence {
     locals: Mutex<FxHashMap<OwnedUserId, Arc<Local>>>,
     /// Those whose devices or entry have changed since the last tick. Locked last.
     stirred: Mutex<Vec<Arc<Local>>>,
-    /// See [`Self::next_to_square`].
-    unsquared: Mutex<Vec<Arc<Local>>>,
-    /// See [`Self::next_to_check`].
-    unchecked: Mutex<VecDeque<Arc<Local>>>,
+    /// Those with a device whose time to look again has come. Locked last.
+    alarmed: Mutex<Vec<Arc<Local>>>,
+    shelves: Mutex<Shelves>,
+    pauses: Pauses,
+    /// As [`Workers`] said at the last tick.
+    need_rooms: AtomicBool,
     inbox: Mutex<Inbox>,
 }
 
@@ -115,8 +125,10 @@ impl Presence {
             forgotten_upto: AtomicU64::new(0),
             locals: Mutex::default(),
             stirred: Mutex::default(),
-            unsquared: Mutex::default(),
-            unchecked: Mutex::default(),
+            alarmed: Mutex::default(),
+            shelves: Mutex::default(),
+            pauses: Pauses::default(),
+            need_rooms: AtomicBool::new(true),
             inbox: Mutex::default(),
         })
     }
@@ -135,14 +147,6 @@ impl Presence {
     /// How many users the table has, and how many of them are not offline.
     pub fn census(&self) -> [usize; 2] {
         self.table.read().census()
-    }
-
-    fn key_of(&self, id: &str) -> RoomKey {
-        RoomKey::of(&self.room_secret, id)
-    }
-
-    fn key_of_room(&self, room: &RoomId) -> RoomKey {
-        self.key_of(room.as_str())
     }
 
     fn ticks(&self) -> Ticks {

@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, atomic::AtomicU64};
 
-use halyard_model::Hint;
 use parking_lot::Mutex;
 use ruma::{OwnedUserId, UserId};
 use smallvec::SmallVec;
@@ -10,9 +9,11 @@ use smallvec::SmallVec;
 use crate::{
     Presence, State, Ticks,
     clock::Micros,
-    entry::{Claim, Word},
+    entry::{Claim, Hold, Word},
+    picture::View,
+    reviewing::Review,
     ticks,
-    viewing::View,
+    viewing::Viewing,
 };
 
 /// A device counts for this long after its last poll, which covers the pause before its next.
@@ -34,19 +35,11 @@ pub struct Inner {
     pub state: Option<State>,
     /// The latest that this worker knows of. See [`crate::entry::Grounds::by_hand`].
     pub by_hand: Option<(Micros, State)>,
-    /// How many more times the user's rooms and message are to be read. A later time mends what a race has spoilt.
-    pub reviews: u8,
-    /// The user is with the caller of [`Presence::tick`].
-    pub is_under_review: bool,
     pub vacant_since: Option<Ticks>,
-    /// The small ones of a user of ours, and whether any may have other servers.
-    pub rooms: Box<[Hint]>,
-    pub is_federated: bool,
-    /// The hints of the servers that have been told the user's status, in order.
-    pub told: Box<[Hint]>,
-    /// The period in which they last were.
-    pub told_in: Option<u64>,
+    pub review: Review,
     pub view: Option<View>,
+    /// The caller of [`Presence::look`] is reading rooms for the view.
+    pub is_reading: bool,
 }
 
 pub struct Device {
@@ -55,10 +48,9 @@ pub struct Device {
     said: Option<(State, Ticks)>,
     /// How many of its polls are parked, and say so.
     parked: u32,
-    /// The stamp up to which it has been told, and when it last asked.
-    pub viewed: Option<(Micros, Ticks)>,
-    /// What it lacks up to this stamp has waited long enough.
-    pub due: Micros,
+    /// When it last said `offline`, which takes back its word, unless it has said more since.
+    withdrew: Option<Ticks>,
+    pub viewing: Option<Viewing>,
 }
 
 impl Inner {
@@ -66,22 +58,36 @@ impl Inner {
         let known = self.devices.iter().position(|it| it.word.session == session);
         let place = known.unwrap_or_else(|| {
             let word = Word { session, at: 0 };
-            self.devices.push(Device { word, said: None, parked: 0, viewed: None, due: 0 });
+            self.devices.push(Device {
+                word,
+                said: None,
+                parked: 0,
+                withdrew: None,
+                viewing: None,
+            });
             self.devices.len() - 1
         });
         &mut self.devices[place]
     }
 
-    /// Takes over what has been said at other workers since our devices spoke.
-    pub fn follow(&mut self, Claim { status, grounds, .. }: &Claim) {
+    /// Takes over what has been said at other workers since our devices spoke. This one was last out of touch until
+    /// `resumed`.
+    pub fn follow(&mut self, Claim { version, status, hold, grounds }: &Claim, resumed: Micros) {
         self.by_hand = self.by_hand.max(grounds.by_hand);
         for Device { word, said, .. } in &mut self.devices {
             let Some((state, _)) = said else { continue };
             match grounds.words.iter().find(|later| later.replaces(*word)) {
-                Some(later) if later.session == word.session => {
+                Some(later) if later.session == word.session && matches!(hold, Hold::By(_)) => {
                     (*state, *word) = (status.state, *later);
                 }
                 Some(_) => *said = None,
+                // The others have waited for the device in vain.
+                None if status.state == State::Offline
+                    && grounds.by_hand.is_none_or(|(at, _)| at < word.at)
+                    && (word.at..resumed).contains(&version.0) =>
+                {
+                    *said = None;
+                }
                 None => {}
             }
             if let Some(((_, set), (state, _))) =
@@ -101,6 +107,15 @@ impl Inner {
         })
     }
 
+    /// The words with which devices have taken back all of those on which a claim rests, if they have.
+    pub fn withdrawals(&self, Claim { grounds, .. }: &Claim) -> Option<Arc<[Word]>> {
+        let withdrawal = |theirs: &Word| {
+            let mut ours = self.devices.iter().filter(|it| it.withdrew.is_some()).map(|it| it.word);
+            ours.find(|ours| ours.session == theirs.session && ours.at >= theirs.at)
+        };
+        (!grounds.words.is_empty()).then(|| grounds.words.iter().map(withdrawal).collect())?
+    }
+
     pub fn words_for(&self, state: State) -> SmallVec<[Word; 2]> {
         let devices = self.devices.iter().filter(|it| it.said.is_some_and(|it| it.0 == state));
         let mut words = SmallVec::from_iter(devices.map(|it| it.word));
@@ -115,8 +130,12 @@ impl Inner {
             device
                 .said
                 .take_if(|(_, at)| device.parked == 0 && now - now.min(*at) > DEVICE_LINGERS);
-            device.viewed.take_if(|(_, at)| now - now.min(*at) > View::KEPT);
-            device.said.is_some() || device.viewed.is_some()
+            device.withdrew.take_if(|at| now - now.min(*at) > DEVICE_LINGERS);
+            device.viewing.take_if(|it| now - now.min(it.last_look) > Viewing::KEPT);
+            device.parked > 0
+                || device.said.is_some()
+                || device.withdrew.is_some()
+                || device.viewing.is_some()
         });
         self.state = self.devices.iter().filter_map(|it| Some(it.said?.0)).max();
         self.state
@@ -147,25 +166,39 @@ impl Presence {
         })
     }
 
-    /// For a poll that is answered without having parked. One that says `Offline` says nothing.
+    /// For a poll that is answered without having parked.
     pub fn note_poll(&self, local: &Arc<Local>, session: u64, state: State) {
-        if state > State::Offline {
-            self.note(local, session, state, 0);
+        match state {
+            State::Offline => self.withdraw(local, session),
+            state => self.note(local, session, state, 0),
         }
     }
 
     /// The same for one that parks.
     pub fn stay(self: &Arc<Self>, local: &Arc<Local>, session: u64, state: State) -> Option<Stay> {
-        (state > State::Offline).then(|| {
-            self.note(local, session, state, 1);
-            Stay(Box::new((self.clone(), local.clone(), session)))
-        })
+        if state == State::Offline {
+            self.withdraw(local, session);
+            return None;
+        }
+        self.note(local, session, state, 1);
+        Some(Stay(Box::new((self.clone(), local.clone(), session))))
+    }
+
+    /// The device ceases to count. It overrules neither the user's other devices nor a state that was set by hand.
+    fn withdraw(&self, local: &Arc<Local>, session: u64) {
+        let mut inner = local.inner.lock();
+        let device = inner.device(session);
+        (device.said, device.word.at) = (None, self.clock.now());
+        if device.withdrew.replace(self.ticks()).is_none() {
+            self.stirred.lock().push(local.clone());
+        }
     }
 
     fn note(&self, local: &Arc<Local>, session: u64, state: State, parks: u32) {
         let (mut inner, now) = (local.inner.lock(), self.ticks());
         let device = inner.device(session);
         (device.parked, device.word.at) = (device.parked + parks, self.clock.now());
+        device.withdrew = None;
         if device.said.replace((state, now)).is_none_or(|(said, _)| said != state) {
             inner.devices.retain(|it| it.word.session != Word::BY_HAND);
             self.stirred.lock().push(local.clone());
@@ -178,7 +211,7 @@ impl Presence {
         inner.devices.iter_mut().flat_map(|it| &mut it.said).for_each(|(said, _)| *said = state);
         let (at, device) = (self.clock.now(), inner.device(Word::BY_HAND));
         (device.said, device.word.at) = (Some((state, now)), at);
-        (inner.by_hand, inner.reviews) = (Some((at, state)), 3);
+        inner.by_hand = Some((at, state));
         self.stirred.lock().push(local.clone());
     }
 }

@@ -1,23 +1,27 @@
-//! What other servers say of their users. It waits here until the user's rooms have been read.
+//! What other servers say of their users. That of a stranger waits here until their rooms have been read.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, VecDeque},
     ops::Bound::{Excluded, Unbounded},
+    sync::atomic::Ordering::Relaxed,
 };
 
+use halyard_model::Hint;
 use ruma::{OwnedServerName, OwnedUserId, UserId};
 
 use crate::{
-    Circle, Presence, State, Status,
+    Presence, State, Status,
     clock::{Micros, SECOND},
-    entry::{Claim, Hold, Rooms, Version},
+    entry::{Claim, Hold, Version},
     table::Table,
 };
 
 /// Synapse repeats itself every 25 minutes.
 const SILENCE: Micros = 35 * 60 * SECOND;
-/// Nothing tells of a remote user who leaves a room, so a repeat has their rooms read again after this long.
-const ROOMS_TRUSTED_FOR: Micros = 10 * 60 * SECOND;
+/// A room's server may speak of its users before our own join is done. So strangers are looked at again, this often
+/// and for this long.
+const RETRIES: (Micros, Micros) = (2 * SECOND, 120 * SECOND);
+const MOST_RETRIED: usize = 5000;
 const MOST_WAITING_A_SERVER: usize = 5000;
 const MOST_WAITING: usize = 50_000;
 
@@ -27,6 +31,8 @@ pub struct Inbox {
     waiting: BTreeMap<OwnedServerName, HashMap<OwnedUserId, Claim>>,
     count: usize,
     last_served: Option<OwnedServerName>,
+    /// Each with when it is due.
+    retried: VecDeque<(Micros, Received)>,
 }
 
 pub struct Received {
@@ -47,13 +53,13 @@ impl Presence {
         let active_at = active_ago_ms.and_then(|ago| now.checked_sub(ago.checked_mul(1000)?));
         let status = Status { state, message: Status::message(message), active_at };
         let claim = Claim::of_remote(Version(now, self.process), status);
-        let is_repeat = self.table.read().get(&user).is_some_and(|known| {
-            known.claim.status.looks_like(&claim.status)
-                && known.rooms.version.0 + ROOMS_TRUSTED_FOR > now
-        });
-        if is_repeat {
+        let (table, hint) = (self.table.read(), Hint::of(user.as_str()));
+        let is_shown = table.members.get(hint, &user).is_some() && !table.is_crowded();
+        let is_known = table.get(&user).is_some() || is_shown;
+        drop(table);
+        if is_known && self.is_ready() {
             // It still wins over an earlier word that waits, here or at another worker.
-            return self.change(|table| self.merge_own(table, &user, claim, None));
+            return self.take_claim(&user, claim);
         }
         let Inbox { waiting, count, .. } = &mut *self.inbox.lock();
         let own = waiting.get(user.server_name());
@@ -66,7 +72,10 @@ impl Presence {
     }
 
     pub fn next_received(&self) -> Option<Received> {
-        let Inbox { waiting, count, last_served } = &mut *self.inbox.lock();
+        let Inbox { waiting, count, last_served, retried } = &mut *self.inbox.lock();
+        if let Some((_, received)) = retried.pop_front_if(|(due, _)| *due <= self.clock.now()) {
+            return Some(received);
+        }
         let after = last_served.take().map_or(Unbounded, Excluded);
         let server =
             waiting.range((after, Unbounded)).next().or(waiting.first_key_value())?.0.clone();
@@ -79,17 +88,27 @@ impl Presence {
         Some(Received { user, claim })
     }
 
-    /// A stranger is not taken in, nor anyone while the table is nearly full.
-    pub fn take_received(&self, Received { user, claim }: Received, circle: &Circle) {
-        let keys = self.keys_of(&user, &circle.small_rooms());
-        self.change(|table| {
-            let known = table.get(&user).map(|entry| &entry.rooms);
-            if known.is_some() || !(circle.rooms.is_empty() || table.is_crowded()) {
-                let version = Version(table.stamp, self.process);
-                let rooms = known.unwrap_or(&Rooms::default()).then(version, keys);
-                self.merge_own(table, &user, claim, Some(rooms));
-            }
-        });
+    /// `is_member` says whether the user has been found joined to a room. A stranger is not taken in, nor anyone
+    /// while the table is nearly full.
+    pub fn take_received(&self, received: Received, is_member: bool) {
+        let (now, (pause, patience)) = (self.clock.now(), RETRIES);
+        let table = self.table.read();
+        let is_taken = table.get(&received.user).is_some() || is_member && !table.is_crowded();
+        drop(table);
+        if is_taken {
+            return self.take_claim(&received.user, received.claim);
+        }
+        let retried = &mut self.inbox.lock().retried;
+        if received.claim.version.0 + patience > now && retried.len() < MOST_RETRIED {
+            retried.push_back((now + pause, received));
+        }
+    }
+
+    fn take_claim(&self, user: &UserId, claim: Claim) {
+        self.change(|table| self.merge_own(table, user, claim, None));
+        if self.need_rooms.load(Relaxed) {
+            self.owe_review(&self.local(user));
+        }
     }
 
     pub(crate) fn has_gone_silent(claim: &Claim, now: Micros) -> bool {

@@ -1,4 +1,4 @@
-//! Every user whose presence is known, by id, by room and by the time of their last change.
+//! Every user whose presence is known, by id and by the time of their last change.
 //!
 //! Each change gets a *stamp* when it reaches this worker: the time, made unique. Whoever has read up to a
 //! stamp needs only the entries with later ones. So there is no log of changes to fall behind in.
@@ -16,19 +16,17 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
-    Local, MOST_MEMBERS, State, Ticks,
+    Local, State, Ticks,
     clock::{Micros, SECOND},
-    entry::{Change, Claim, RoomKey, Rooms},
+    entry::{Change, Claim, Rooms},
+    members::{Member, Members},
 };
 
-/// A place in a room takes about 25 bytes, and a user as much as eight. So this is about 600 MB.
+/// A user takes eight times 25 bytes, and more with a message. So this is about 600 MB.
 const MOST_WEIGHT: usize = 24_000_000;
 const USER_WEIGHT: usize = 8;
 pub const OFFLINE_KEPT: Micros = 7 * 24 * 3600 * SECOND;
 const OFFLINE_KEPT_IF_CROWDED: Micros = 3600 * SECOND;
-const PARTINGS_KEPT: Micros = 600 * SECOND;
-/// Of one room, and so also of its leavers.
-const MOST_PARTINGS: usize = 2 * MOST_MEMBERS as usize;
 /// One page is merged under one lock, which devices' answers wait for.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -40,6 +38,8 @@ pub struct Entry {
     pub rooms: Rooms,
     claim_came: Arrival,
     rooms_came: Arrival,
+    /// The stamp of the last change that viewers must be told of.
+    shown_at: Micros,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,14 +80,6 @@ impl Entry {
     }
 }
 
-/// A room in which somebody at this worker views presence.
-#[derive(Default)]
-pub struct Watched {
-    viewers: SmallVec<[Weak<Local>; 1]>,
-    /// Members whom the table lacks, and whom its devices must not go on taking for online.
-    pub partings: Vec<(OwnedUserId, Micros)>,
-}
-
 #[derive(Default)]
 pub struct Table {
     /// When the cluster's table began empty. Two workers with the same time have the same history.
@@ -101,19 +93,12 @@ pub struct Table {
     /// Users who went offline up to then may have been forgotten.
     pub forgotten_upto: Micros,
     entries: Vec<Option<Entry>>,
-    /// By place, the stamp of the last change that viewers must be told of. Apart, since it is read the most.
-    shown_at: Vec<Micros>,
     free: Vec<Place>,
     weight: usize,
     present: usize,
     by_hint: FxHashMap<Hint, SmallVec<[Place; 2]>>,
     by_stamp: BTreeMap<Micros, Place>,
-    members: FxHashMap<RoomKey, SmallVec<[Place; 4]>>,
-    /// Those whom a room no longer shows, each with the stamp since which. The latest to come are last.
-    leavers: FxHashMap<RoomKey, Vec<(Place, Micros)>>,
-    pub watched: FxHashMap<RoomKey, Watched>,
-    /// When each room last got a parting for every member whom the table lacks.
-    pub squared: FxHashMap<RoomKey, Micros>,
+    pub members: Members,
     /// Each viewer, with when they had news and its stamp. Oldest first.
     pub news: VecDeque<(Ticks, Micros, Weak<Local>)>,
     /// The stamp and the tick at which the lock was taken.
@@ -159,36 +144,12 @@ impl Table {
         )
     }
 
-    /// The members of a room that have changed after a stamp, each with that of its change.
-    pub fn shown_after(
-        &self,
-        room: RoomKey,
-        after: Micros,
-    ) -> impl Iterator<Item = (Micros, &Entry)> {
-        let members = self.members.get(&room).into_iter().flatten();
-        let stamped = members.map(|place| (self.shown_at[*place as usize], *place));
-        stamped
-            .filter(move |(stamp, _)| *stamp > after)
-            .map(|(stamp, place)| (stamp, self.at(place)))
-    }
-
-    /// The same for those whom it has ceased to show.
-    pub fn left_after(
-        &self,
-        room: RoomKey,
-        after: Micros,
-    ) -> impl Iterator<Item = (Micros, &Entry)> {
-        let leavers = self.leavers.get(&room).into_iter().flatten();
-        leavers.filter(move |it| it.1 > after).map(|(place, stamp)| (*stamp, self.at(*place)))
-    }
-
-    /// A stamp after which nothing in the room has changed.
-    pub fn newest_in(&self, room: RoomKey) -> Micros {
-        let members = self.members.get(&room).into_iter().flatten();
-        let partings = self.watched.get(&room).into_iter().flat_map(|it| &it.partings);
-        let stamps = members.map(|place| self.shown_at[*place as usize]);
-        let stamps = stamps.chain(self.left_after(room, 0).map(|(stamp, _)| stamp));
-        stamps.chain(partings.map(|(_, stamp)| *stamp)).max().unwrap_or(0)
+    /// The one that all rolls share.
+    pub fn member(&mut self, user: &UserId, is_local: bool) -> Arc<Member> {
+        let known = self.members.get(Hint::of(user.as_str()), user).cloned();
+        known.unwrap_or_else(|| {
+            self.members.add(user, is_local, self.get(user).map(|entry| entry.shown_at))
+        })
     }
 
     /// The next changes, but for those that came from `reader`. If there are more, also where they begin.
@@ -197,10 +158,12 @@ impl Table {
         Cursor { level, after }: Cursor,
         reader: Option<u32>,
     ) -> (Vec<Change>, Option<Micros>) {
+        // One that reads from the beginning may have forgotten what came from it.
+        let reader = reader.filter(|_| level > 0);
         let is_news = |came: Arrival| came.stamp > level && Some(came.from) != reader;
         let (mut changes, mut bytes) = (Vec::new(), 0);
         for (&stamp, &place) in self.by_stamp.range((Excluded(after), Unbounded)) {
-            let Entry { user, claim, rooms, claim_came, rooms_came } = self.at(place);
+            let Entry { user, claim, rooms, claim_came, rooms_came, .. } = self.at(place);
             bytes += 8;
             if is_news(*claim_came) || is_news(*rooms_came) {
                 let rooms = is_news(*rooms_came).then(|| rooms.clone());
@@ -222,7 +185,12 @@ impl Table {
     }
 
     /// The same for a copy of another table. It keeps its stamp, or it would pass for news to every reader.
+    /// To the readers of a table that has been in use, it is news.
     pub fn merge_old(&mut self, change: Change, from: u32) {
+        if self.born.is_some() {
+            self.merge(change, from);
+            return;
+        }
         let stamp = (change.stamp..).find(|it| !self.by_stamp.contains_key(it)).expect("endless");
         self.stamp = self.stamp.max(stamp);
         self.merge_at(change, Arrival { stamp, from });
@@ -242,26 +210,25 @@ impl Table {
         }
         self.by_stamp.remove(&entry.stamp());
         let (was_present, weighed) = (entry.claim.status.state > State::Offline, entry.weight());
-        let mut is_shown = false;
+        let mut is_shown = entry.shown_at == 0;
         if let Some(claim) = claim {
-            is_shown = !claim.status.looks_like(&entry.claim.status);
+            is_shown |= !claim.status.looks_like(&entry.claim.status);
             (entry.claim, entry.claim_came) = (claim, came);
         }
-        let former = rooms.map(|rooms| {
-            entry.rooms_came = came;
-            std::mem::replace(&mut entry.rooms, rooms)
-        });
+        if let Some(rooms) = rooms {
+            (entry.rooms, entry.rooms_came) = (rooms, came);
+        }
         self.by_stamp.insert(entry.stamp(), place);
         self.weight = self.weight + entry.weight() - weighed;
         self.present += usize::from(entry.claim.status.state > State::Offline);
         self.present -= usize::from(was_present);
-        if let Some(former) = former {
-            is_shown |= self.move_rooms(place, &former, came.stamp);
-        }
         if is_shown {
-            self.shown_at[place as usize] = came.stamp;
-            for nth in 0..self.at(place).rooms.keys.len() {
-                self.tell_viewers(self.at(place).rooms.keys[nth], came.stamp);
+            entry.shown_at = came.stamp;
+            if let Some(member) = self.members.get(hint, &entry.user).cloned() {
+                if member.disagrees_with(&entry.claim.status.message) {
+                    self.members.doubt(&member);
+                }
+                self.tell_viewers(&member, came.stamp);
             }
         }
         true
@@ -273,87 +240,25 @@ impl Table {
         }
         let place = self.free.pop().unwrap_or_else(|| {
             self.entries.push(None);
-            self.shown_at.push(0);
             self.entries.len() as Place - 1
         });
-        let (claim, rooms, claim_came, rooms_came) = Default::default();
-        self.entries[place as usize] = Some(Entry { user, claim, rooms, claim_came, rooms_came });
+        let (claim, rooms, claim_came, rooms_came, shown_at) = Default::default();
+        self.entries[place as usize] =
+            Some(Entry { user, claim, rooms, claim_came, rooms_came, shown_at });
         self.by_hint.entry(hint).or_default().push(place);
         self.weight += USER_WEIGHT;
         Some(place)
     }
 
-    /// Returns whether the user is new to any.
-    fn move_rooms(&mut self, place: Place, former: &Rooms, stamp: Micros) -> bool {
-        /// What only the first has, and what only the second.
-        fn differences<T: Copy + Ord>(first: &[T], second: &[T]) -> [Vec<T>; 2] {
-            [(first, second), (second, first)].map(|(own, other)| {
-                own.iter().copied().filter(|it| other.binary_search(it).is_err()).collect()
-            })
-        }
-        let now = &self.at(place).rooms;
-        let [entered, gone] = differences(&now.keys, &former.keys);
-        let [left, forgotten] = differences(&now.left, &former.left);
-        entered.iter().for_each(|room| self.members.entry(*room).or_default().push(place));
-        gone.into_iter().for_each(|room| self.unseat(room, place));
-        forgotten.into_iter().for_each(|(room, _)| self.forget_leaver(room, place));
-        for (room, _) in left {
-            let leavers = self.leavers.entry(room).or_default();
-            leavers.drain(..leavers.len().saturating_sub(MOST_PARTINGS));
-            leavers.push((place, stamp));
-            self.tell_viewers(room, stamp);
-        }
-        !entered.is_empty()
-    }
-
-    fn unseat(&mut self, room: RoomKey, place: Place) {
-        if let hash_map::Entry::Occupied(mut members) = self.members.entry(room) {
-            members.get_mut().retain(|member| *member != place);
-            if members.get().is_empty() {
-                members.remove();
-            }
-        }
-    }
-
-    fn forget_leaver(&mut self, room: RoomKey, place: Place) {
-        if let hash_map::Entry::Occupied(mut leavers) = self.leavers.entry(room) {
-            leavers.get_mut().retain(|(leaver, _)| *leaver != place);
-            if leavers.get().is_empty() {
-                leavers.remove();
-            }
-        }
-    }
-
-    pub fn part(&mut self, room: RoomKey, user: OwnedUserId, stamp: Micros) {
-        let Some(Watched { partings, .. }) = self.watched.get_mut(&room) else { return };
-        partings.retain(|(known, _)| *known != user);
-        partings.drain(..partings.len().saturating_sub(MOST_PARTINGS));
-        partings.push((user, stamp));
-        self.tell_viewers(room, stamp);
-    }
-
-    fn tell_viewers(&mut self, room: RoomKey, stamp: Micros) {
-        let Some(watched) = self.watched.get(&room) else { return };
+    pub fn tell_viewers(&mut self, member: &Member, stamp: Micros) {
         let (begun, tick) = self.begun;
-        for viewer in watched.viewers.iter().filter_map(Weak::upgrade) {
-            // No answer is made while the lock is held, so one note stands for all changes under it.
-            if viewer.newest.fetch_max(stamp, SeqCst) <= begun && stamp > begun {
-                self.news.push_back((tick, stamp, Arc::downgrade(&viewer)));
-            }
-        }
-    }
-
-    pub fn watch(&mut self, room: RoomKey, viewer: &Arc<Local>) {
-        self.watched.entry(room).or_default().viewers.push(Arc::downgrade(viewer));
-        viewer.newest.fetch_max(self.newest_in(room), SeqCst);
-    }
-
-    pub fn unwatch(&mut self, room: RoomKey, viewer: &Arc<Local>) {
-        if let hash_map::Entry::Occupied(mut watched) = self.watched.entry(room) {
-            watched.get_mut().viewers.retain(|known| known.as_ptr() != Arc::as_ptr(viewer));
-            if watched.get().viewers.is_empty() {
-                watched.remove();
-                self.squared.remove(&room);
+        for roll in member.note_change(stamp) {
+            roll.newest.fetch_max(stamp, SeqCst);
+            for viewer in roll.viewers.lock().iter().filter_map(Weak::upgrade) {
+                // No answer is made while the lock is held, so one note stands for all changes under it.
+                if viewer.newest.fetch_max(stamp, SeqCst) <= begun && stamp > begun {
+                    self.news.push_back((tick, stamp, Arc::downgrade(&viewer)));
+                }
             }
         }
     }
@@ -371,8 +276,6 @@ impl Table {
             return;
         };
         let entry = self.entries[place as usize].take().expect("it has just been found");
-        entry.rooms.keys.iter().for_each(|room| self.unseat(*room, place));
-        entry.rooms.left.iter().for_each(|(room, _)| self.forget_leaver(*room, place));
         self.by_stamp.remove(&entry.stamp());
         if let hash_map::Entry::Occupied(mut alike) = self.by_hint.entry(hint) {
             alike.get_mut().retain(|known| *known != place);
@@ -383,14 +286,5 @@ impl Table {
         self.weight -= entry.weight();
         self.forgotten_upto = self.forgotten_upto.max(entry.claim.version.0);
         self.free.push(place);
-    }
-
-    pub fn forget_partings(&mut self) {
-        let is_recent = |stamp: Micros| stamp + PARTINGS_KEPT > self.stamp;
-        for Watched { partings, .. } in self.watched.values_mut() {
-            partings.retain(|(_, stamp)| is_recent(*stamp));
-            partings.shrink_to_fit();
-        }
-        self.squared.retain(|_, stamp| *stamp + PARTINGS_KEPT / 2 > self.stamp);
     }
 }

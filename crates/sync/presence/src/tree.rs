@@ -26,6 +26,12 @@ pub fn parents(are_live: &[bool], own: usize) -> Vec<usize> {
     all
 }
 
+/// Further workers to call, for one that reaches none of its parents or has no table. They come after it, so
+/// they are likely to have other parents.
+pub fn neighbours(are_live: &[bool], own: usize) -> Vec<usize> {
+    (own + 1..are_live.len()).filter(|worker| are_live[*worker]).take(SPARES).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -3,19 +3,22 @@
 //! News goes along with any answer. Only when it has waited does it end a poll by itself, so a device gets one
 //! such answer in each wait at most, however many people come and go.
 
-use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use halyard_model::Position;
-use ruma::{OwnedUserId, RoomId, UserId};
+use ruma::UserId;
 
 use crate::{
     Local, Presence, Status, Ticks,
     clock::{Micros, SECOND},
-    entry::RoomKey,
     gossip::SLACK,
-    leaving::Leaves,
-    local::Inner,
-    table::{Entry, Table},
+    mark::{Debt, Mark, Place, carried_over},
+    members::{Member, UNKNOWN_UPTO},
+    picture::{OwnRooms, Picture, Sketch, View},
+    rolls::Reading,
     ticks,
 };
 
@@ -23,70 +26,15 @@ use crate::{
 const WAIT: Ticks = ticks(5) / 2;
 /// The rest follows in the next answer.
 const MOST_EVENTS: usize = 500;
-/// By then most users have come back to a table that began empty.
-const SQUARED_AFTER: Micros = 30 * SECOND;
-
-/// The rooms through which a user's devices see others.
-pub struct View {
-    edition: (u64, Position),
-    /// In order, each with when the user joined it.
-    rooms: Box<[(RoomKey, Position)]>,
-    last_join: Position,
-    last_leave: Position,
-    pub leaves: Leaves,
-    is_unsquared: bool,
-}
-
-impl View {
-    /// After a device's last look. A poll may be parked for ten minutes.
-    pub const KEPT: Ticks = ticks(660);
-
-    pub fn sees(&self, entry: &Entry) -> bool {
-        entry.rooms.keys.iter().any(|key| self.rooms.binary_search_by_key(key, |it| it.0).is_ok())
-    }
-}
-
-/// The part of a sync token that says how far its device has been told.
-pub type Mark = [u8; 26];
-
-struct Place {
-    /// Names the table's history.
-    born: u32,
-    process: u32,
-    stamp: Micros,
-    /// By how many seconds that worker's table may have been behind.
-    lag_s: u16,
-    /// It has not been told of the user's leaves after this, though its token is past them.
-    leaves_upto: Position,
-}
-
-impl Place {
-    const ALL_LEAVES: Position = Position(u64::MAX);
-
-    fn read(mark: &Mark) -> Self {
-        let (born, rest) = mark.split_first_chunk().expect("a mark is longer");
-        let (process, rest) = rest.split_first_chunk().expect("a mark is longer");
-        let (stamp, rest) = rest.split_first_chunk().expect("a mark is longer");
-        let (leaves_upto, lag_s) = rest.split_first_chunk().expect("a mark is longer");
-        Self {
-            born: u32::from_le_bytes(*born),
-            process: u32::from_le_bytes(*process),
-            stamp: u64::from_le_bytes(*stamp),
-            lag_s: u16::from_le_bytes([lag_s[0], lag_s[1]]),
-            leaves_upto: Position(u64::from_le_bytes(*leaves_upto)),
-        }
-    }
-
-    fn write(&self) -> Mark {
-        let mut mark = Mark::default();
-        mark[..4].copy_from_slice(&self.born.to_le_bytes());
-        mark[4..8].copy_from_slice(&self.process.to_le_bytes());
-        mark[8..16].copy_from_slice(&self.stamp.to_le_bytes());
-        mark[16..24].copy_from_slice(&self.leaves_upto.0.to_le_bytes());
-        mark[24..].copy_from_slice(&self.lag_s.to_le_bytes());
-        mark
-    }
-}
+/// By then most users have come back to a table that began empty, and the others may be called offline.
+const TRUSTED_AFTER: Micros = 30 * SECOND;
+/// A worker that has taken devices over has more urgent work. Each device adds up to as much again.
+const MOVE_PAID_AFTER: Micros = 10 * SECOND;
+/// A device that keeps changing workers gets so many whole pictures for that, and then one in each period.
+const MOVES_PAID: (u8, Micros) = (4, 300 * SECOND);
+/// A room that cannot be read holds up a device's other rooms for this long.
+const STUCK_AFTER: Micros = 5 * SECOND;
+const DAY: Micros = 86_400 * SECOND;
 
 /// One poll of a device that wants presence.
 #[derive(Clone, Copy)]
@@ -94,25 +42,84 @@ pub struct Viewer<'a> {
     pub local: &'a Arc<Local>,
     pub session: u64,
     pub mark: Option<&'a Mark>,
-    /// That of its token. It is told all of a room that the user has joined since.
+    /// The position of its token, or 0 if that is of a lost history.
     pub since: Position,
+    /// The position of its answer.
+    pub upto: Position,
+    /// It asks for all that is known, whatever it holds.
+    pub wants_all: bool,
+    /// A hash of what decides its [`Showing`] and its limit.
+    pub choice: u32,
 }
 
-impl Viewer<'_> {
-    /// It has been told of the user's leaves up to this.
-    fn leaves_upto(self) -> Position {
-        self.mark.map_or(Place::ALL_LEAVES, |mark| Place::read(mark).leaves_upto.min(self.since))
-    }
+/// What a device wants to hear of a user.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Showing {
+    All,
+    /// Only that they are offline, if it may have been told otherwise.
+    Offline,
+    Nothing,
+}
+
+/// What a worker remembers of a device that views. It bears only on when the device is answered.
+#[derive(Default)]
+pub struct Viewing {
+    /// The stamp up to which it has been told.
+    pub after: Micros,
+    pub last_look: Ticks,
+    /// What it lacks up to this stamp has waited long enough.
+    due: Micros,
+    /// It is to look again then, although nothing has changed.
+    pub alarm: Option<Micros>,
+    /// Since when its pictures have lacked a room.
+    incomplete_since: Option<Micros>,
+    moved_at: Option<Micros>,
+    /// How many moves have been paid in a row, and when the last was.
+    paid: (u8, Micros),
+}
+
+impl Viewing {
+    /// After a device's last look. A poll may be parked for ten minutes.
+    pub const KEPT: Ticks = ticks(660);
 }
 
 /// A device's range of stamps at this worker.
 #[derive(Clone, Copy)]
 struct Lack {
+    terms: u32,
     /// It may lack what came after this.
     after: Micros,
     /// It has had most of what came up to this.
     mostly_upto: Micros,
-    is_from_here: bool,
+    debt: Debt,
+}
+
+/// What one look at a poll has found. Its answer is [made](Presence::tell) from this.
+#[derive(Default)]
+pub struct Sight {
+    /// Presence alone is reason to answer.
+    pub is_due: bool,
+    /// For how long the device has been waiting for rooms to be read, if it is.
+    pub waited: Option<Duration>,
+    /// The caller is to make these, and then to call [`Presence::end_readings`].
+    pub readings: Vec<Arc<Reading>>,
+    news: Option<News>,
+}
+
+struct News {
+    lack: Lack,
+    picture: Arc<Picture>,
+    /// For the next mark.
+    position: Position,
+    came: Vec<Arc<Member>>,
+    went: Vec<Arc<Member>>,
+}
+
+impl Sight {
+    /// Whether somebody's message is being read for the first time. It looks at every member.
+    pub fn lacks_messages(&self) -> bool {
+        self.news.iter().flat_map(|news| news.picture.members()).any(|it| it.is_untried())
+    }
 }
 
 #[derive(Default)]
@@ -124,148 +131,218 @@ pub struct Told {
 }
 
 impl Presence {
-    /// `None` while the table is not to be used.
-    fn lack(&self, mark: Option<&Mark>) -> Option<Lack> {
-        let born = Some(self.born.load(SeqCst)).filter(|born| *born != 0)?;
-        Some(match mark.map(Place::read).filter(|place| place.born == born as u32) {
-            None => Lack { after: 0, mostly_upto: 0, is_from_here: false },
-            Some(Place { process, stamp, .. }) if process == self.process => {
-                Lack { after: stamp, mostly_upto: stamp, is_from_here: true }
-            }
-            // Each worker has its own stamps, but all go by one time.
-            Some(Place { stamp, lag_s, .. }) => {
-                let after = stamp.saturating_sub(u64::from(lag_s) * SECOND + SLACK);
-                Lack { after, mostly_upto: stamp, is_from_here: false }
-            }
-        })
+    /// Pages that are continued on another day may have passed users who have been forgotten since.
+    fn terms_of(&self, terms: u32, is_paging: bool) -> u32 {
+        if is_paging { terms ^ (self.clock.now() / DAY) as u32 } else { terms }
     }
 
-    /// For each look at a poll. Returns whether presence alone is reason to answer it.
-    ///
-    /// `rooms` are the user's joined ones, each with when they joined. They are read only for a new `edition`.
-    /// `ends` are all that they have ever left, each with when they last did.
-    pub fn look<'r, Rooms, Ends>(
-        &self,
-        viewer @ Viewer { local, session, mark, .. }: Viewer,
-        edition: (u64, Position),
-        rooms: impl FnOnce() -> Rooms,
-        ends: impl Fn() -> Ends,
-    ) -> bool
-    where
-        Rooms: Iterator<Item = (&'r RoomId, Position)>,
-        Ends: Iterator<Item = (&'r RoomId, Position)>,
-    {
-        let inner = &mut *local.inner.lock();
-        if inner.view.as_ref().is_none_or(|view| view.edition != edition) {
-            let own = (self.key_of(local.user.as_str()), Position(0));
-            let keys = rooms().map(|(room, joined)| (self.key_of_room(room), joined));
-            let last_leave = ends().map(|(_, position)| position).max().unwrap_or_default();
-            self.view_through(local, inner, edition, keys.chain([own]).collect(), last_leave);
-        }
-        let (lack, now) = (self.lack(mark), self.ticks());
-        let device = inner.device(session);
-        let Some(Lack { after, is_from_here, .. }) = lack else {
-            device.viewed = Some((0, now));
-            return false;
+    fn lack(&self, place: Option<Place>, terms: u32) -> Lack {
+        let all = |debt| Lack { terms, after: UNKNOWN_UPTO, mostly_upto: 0, debt };
+        let Some(Place { stamp, lag_s, debt, is_paging, process, terms: theirs, .. }) = place
+        else {
+            return all(Debt::None);
         };
-        if device.viewed.replace((after, now)).is_none_or(|(last, _)| last != after) {
-            // Another worker may have told it all, so it is not answered at once.
-            if !is_from_here {
-                device.due = 0;
-            }
-            let newest = local.newest.load(SeqCst);
-            if newest > after {
-                self.table.write().news.push_back((now, newest, Arc::downgrade(local)));
-            }
+        if theirs != self.terms_of(terms, is_paging)
+            || !is_paging && stamp < self.forgotten_upto.load(SeqCst)
+        {
+            return all(Debt::Lost);
         }
-        let (mut is_due, leaves_upto) = (device.due > after, viewer.leaves_upto());
-        if let Some(view) = inner.view.as_mut().filter(|view| view.last_leave > leaves_upto) {
-            self.note_leaves(local, view, ends().filter(|(_, position)| *position > leaves_upto));
-            is_due |= view.leaves.has_news_after(leaves_upto);
+        if process == self.process {
+            return Lack { terms, after: stamp, mostly_upto: stamp, debt };
         }
-        if !is_from_here || after < self.forgotten_upto.load(SeqCst) {
-            self.square_if_needed(local, inner, mark);
-        }
-        is_due
+        // Each worker has its own stamps, but all go by one time.
+        let doubt = match lag_s {
+            Place::LONGEST_LAG_S => stamp,
+            lag_s => u64::from(lag_s) * SECOND + SLACK,
+        };
+        let after = stamp.saturating_sub(doubt).max(UNKNOWN_UPTO).min(stamp);
+        Lack { terms, after, mostly_upto: stamp, debt: debt.max(Debt::Moved) }
     }
 
-    fn view_through(
+    /// When the device is to get the whole picture, if it is owed that.
+    fn payday(&self, lack: Lack, session: u64, viewing: &mut Viewing) -> Option<Micros> {
+        let (now, (most, period)) = (self.clock.now(), MOVES_PAID);
+        let trusted = self.born.load(SeqCst) + TRUSTED_AFTER;
+        if lack.debt != Debt::Moved {
+            viewing.moved_at = None;
+            return (lack.debt == Debt::Lost).then_some(trusted);
+        }
+        let moved_at = *viewing.moved_at.get_or_insert(now);
+        let day = match viewing.paid {
+            (count, last) if count >= most && last + period > moved_at => last + period,
+            // It polls so seldom that this worker may forget it in between.
+            _ if (UNKNOWN_UPTO..now.saturating_sub(period)).contains(&lack.mostly_upto) => now,
+            _ => moved_at + MOVE_PAID_AFTER + session % MOVE_PAID_AFTER,
+        };
+        Some(day.max(trusted))
+    }
+
+    /// For each look at a poll. `rooms` must include everything up to the position of its answer.
+    pub fn look(&self, viewer: Viewer, rooms: &impl OwnRooms) -> Sight {
+        let Viewer { local, session, upto, .. } = viewer;
+        let (inner, tick, now) = (&mut *local.inner.lock(), self.ticks(), self.clock.now());
+        let mut viewing = inner.device(session).viewing.take().unwrap_or_default();
+        if tick - tick.min(viewing.last_look) > ticks(10) {
+            viewing.incomplete_since = None;
+        }
+        (viewing.last_look, viewing.alarm) = (tick, Some(now));
+        let mut sight = Sight::default();
+        if let born @ 1.. = self.born.load(SeqCst) {
+            let place = viewer.mark.map(|mark| Place::read(mark, viewer.since));
+            let is_stuck = viewing.incomplete_since.is_some_and(|it| it + STUCK_AFTER <= now);
+            let may_draw = is_stuck || !inner.is_reading;
+            let view = inner.view.get_or_insert_with(|| View::new(self, local));
+            let mut is_whole = true;
+            let mut picture_at = |at| {
+                let drawn = view.kept_at(rooms, at, tick).map(Ok);
+                let drawn = drawn.or_else(|| may_draw.then(|| view.draw(self, rooms, at)));
+                is_whole &= matches!(drawn, Some(Ok(_)));
+                drawn?.map_or_else(
+                    |Sketch { picture, readings }| {
+                        sight.readings.extend(readings);
+                        is_stuck.then_some(picture)
+                    },
+                    Some,
+                )
+            };
+            let former = place.map(|place| picture_at(place.position));
+            if let Some(picture) = picture_at(upto)
+                && let Some(former) = former.unwrap_or_else(|| is_whole.then(|| picture.clone()))
+            {
+                view.watch(self, local, upto, &picture);
+                let lack = self.lack(place, born as u32 ^ viewer.choice);
+                let news = match place.filter(|_| !is_whole) {
+                    // Only rooms that have not changed are told of, so the mark's position stays true.
+                    Some(Place { position, .. }) => News {
+                        lack: Lack { debt: Debt::Lost, ..lack },
+                        picture: picture.shared_with(&former).into(),
+                        position,
+                        came: Vec::new(),
+                        went: Vec::new(),
+                    },
+                    None => {
+                        let (came, went) = (picture.without(&former), former.without(&picture));
+                        let mut news = News { lack, picture, position: upto, came, went };
+                        viewing.alarm = self.payday(lack, session, &mut viewing);
+                        if viewing.alarm.take_if(|day| *day <= now).is_some() {
+                            (news.lack.after, news.lack.mostly_upto) = (0, 0);
+                        }
+                        news
+                    }
+                };
+                sight.is_due = self.is_due(local, &mut viewing, &news, place);
+                sight.news = Some(news);
+            }
+            viewing.incomplete_since = viewing.incomplete_since.or(Some(now)).filter(|_| !is_whole);
+            sight.waited = viewing.incomplete_since.map(|it| Duration::from_micros(now - it));
+            if inner.is_reading {
+                sight.readings.clear();
+            }
+            inner.is_reading |= !sight.readings.is_empty();
+        }
+        inner.device(session).viewing = Some(viewing);
+        sight
+    }
+
+    fn is_due(
         &self,
         local: &Arc<Local>,
-        inner: &mut Inner,
-        edition: (u64, Position),
-        mut rooms: Box<[(RoomKey, Position)]>,
-        last_leave: Position,
-    ) {
-        rooms.sort_unstable();
-        let (former, leaves, is_unsquared) =
-            inner.view.take().map(|it| (it.rooms, it.leaves, it.is_unsquared)).unwrap_or_default();
-        let lacks =
-            |rooms: &[(RoomKey, _)], key| rooms.binary_search_by_key(key, |it| it.0).is_err();
-        let mut table = self.table.write();
-        former.iter().filter(|it| lacks(&rooms, &it.0)).for_each(|it| table.unwatch(it.0, local));
-        rooms.iter().filter(|it| lacks(&former, &it.0)).for_each(|it| table.watch(it.0, local));
-        let last_join = rooms.iter().map(|it| it.1).max().unwrap_or_default();
-        inner.view = Some(View { edition, rooms, last_join, last_leave, leaves, is_unsquared });
-    }
-
-    pub(crate) fn stop_viewing_if_idle(&self, local: &Arc<Local>, inner: &mut Inner) {
-        inner.view.iter_mut().for_each(|view| view.leaves.forget_unneeded(self.ticks()));
-        if let Some(view) =
-            inner.view.take_if(|_| inner.devices.iter().all(|it| it.viewed.is_none()))
-        {
-            let mut table = self.table.write();
-            view.rooms.iter().for_each(|(room, _)| table.unwatch(*room, local));
+        viewing: &mut Viewing,
+        News { lack: Lack { after, .. }, came, went, .. }: &News,
+        place: Option<Place>,
+    ) -> bool {
+        if std::mem::replace(&mut viewing.after, *after) != *after {
+            // Another worker may have told it all, so it is not answered at once.
+            if place.is_some_and(|it| it.process != self.process) {
+                viewing.due = 0;
+            }
+            let newest = local.newest.load(SeqCst);
+            if newest > *after {
+                self.table.write().news.push_back((self.ticks(), newest, Arc::downgrade(local)));
+            }
         }
+        viewing.due > *after
+            || *after == 0
+            || place.is_some_and(|it| it.is_paging)
+            || !went.is_empty()
+            || came.iter().any(|it| it.shown_at() > UNKNOWN_UPTO)
     }
 
-    /// For an answer, after its poll has been [looked at](Self::look). It tells only of users whom `shows` lets
-    /// through, and of those only the `limit` that have changed last.
-    pub fn tell(&self, viewer: Viewer, limit: usize, shows: impl Fn(&UserId) -> bool) -> Told {
-        let (Viewer { local, session, mark, since }, mut events) = (viewer, Vec::new());
+    /// Well or badly. The user's polls are to be woken afterwards.
+    pub fn end_readings(&self, local: &Local) {
+        local.inner.lock().is_reading = false;
+    }
+
+    /// For an answer. It tells only of the `limit` users who have changed last.
+    pub fn tell(
+        &self,
+        viewer: Viewer,
+        sight: Sight,
+        limit: usize,
+        shows: impl Fn(&UserId) -> Showing,
+    ) -> Told {
+        let (Viewer { local, session, mark, since, .. }, mut events) = (viewer, Vec::new());
         let inner = &mut *local.inner.lock();
         // Before the viewer's own, which is written first.
         let (born, mut stamp) = (self.born.load(SeqCst), self.stamp.load(SeqCst));
-        let Some((lack, view)) = self.lack(mark).zip(inner.view.as_ref()) else {
-            let kept = |mark| Place { leaves_upto: viewer.leaves_upto(), ..Place::read(mark) };
-            return Told { mark: mark.map(|mark| kept(mark).write()), events };
+        let news =
+            sight.news.filter(|it| born != 0 && it.lack.terms == born as u32 ^ viewer.choice);
+        let Some(News { mut lack, picture, position, came, went }) = news else {
+            return Told { mark: mark.map(|mark| carried_over(mark, since)), events };
         };
-        let (left_behind, upto) = view.leaves.news_after(viewer.leaves_upto(), MOST_EVENTS);
-        let leaves_upto = if upto < view.last_leave { upto } else { Place::ALL_LEAVES };
-        let mut rest_upto = 0;
+        let (is_payday, mut is_paging) = (lack.after == 0, false);
+        if viewer.wants_all {
+            (lack.after, lack.mostly_upto) = (lack.after.min(UNKNOWN_UPTO), 0);
+        }
+        let is_watched = inner.view.as_ref().is_some_and(|it| Arc::ptr_eq(&it.watched.1, &picture));
         if local.newest.load(SeqCst) > lack.after
-            || view.last_join > since
-            || !left_behind.is_empty()
+            || !(is_watched && came.is_empty() && went.is_empty())
         {
             let (table, now) = (self.table.read(), self.clock.now());
-            let since = mark.is_some().then_some(since);
-            let mut news = news_for(&table, view, lack.after, since, left_behind);
-            news.retain(|(_, user, _)| shows(user));
-            news.drain(..news.len().saturating_sub(limit));
+            let mut news = news_in(&picture, lack.after, &came, &shows);
+            if lack.debt == Debt::Lost && !is_payday {
+                // Only their message is known so far, and they may yet come back.
+                news.retain(|(_, member, _)| table.get(&member.user).is_some());
+            }
+            let went = went.iter().filter(|it| shows(&it.user) != Showing::Nothing);
+            let went = Vec::from_iter(went.take(limit));
+            news.drain(..news.len().saturating_sub(limit - went.len()));
             stamp = table.stamp;
             // What may be repeats does not count, or a device that changes workers might never get further.
-            let end = MOST_EVENTS + news.partition_point(|it| it.0 <= lack.mostly_upto);
-            if let Some(last) = news.last().filter(|_| news.len() > end) {
-                (stamp, rest_upto) = (news[end - 1].0, last.0);
-                news.retain(|it| it.0 <= stamp);
+            let is_repeat = |stamp: Micros| lack.after < stamp && stamp <= lack.mostly_upto;
+            let mut counted = news.iter().map(|it| it.0).filter(|stamp| !is_repeat(*stamp));
+            if let Some(last) = counted.nth(MOST_EVENTS - 1).filter(|_| counted.next().is_some()) {
+                (stamp, is_paging) = (last, true);
+                news.retain(|it| it.0 <= last);
             }
-            news.into_iter()
-                .for_each(|(_, user, status)| write_event(&mut events, user, status, now));
+            went.iter().for_each(|it| write_event(&mut events, &it.user, &Status::default(), now));
+            for (_, member, showing) in news {
+                let status = (showing == Showing::All).then(|| member.status(&table));
+                write_event(&mut events, &member.user, &status.unwrap_or_default(), now);
+            }
         }
-        let device = inner.device(session);
-        (device.viewed, device.due) = (Some((stamp, self.ticks())), device.due.max(rest_upto));
+        if let Some(viewing) = &mut inner.device(session).viewing {
+            viewing.after = stamp;
+            if is_payday && viewing.moved_at.take().is_some() {
+                let (now, (count, last)) = (self.clock.now(), viewing.paid);
+                let earlier = if last + 2 * MOVES_PAID.1 > now { count } else { 0 };
+                viewing.paid = (earlier.saturating_add(1), now);
+            }
+        }
         let lag_s = stamp.saturating_sub(self.complete.load(SeqCst)).div_ceil(SECOND);
-        let lag_s = lag_s.try_into().unwrap_or(u16::MAX);
-        Told {
-            mark: Some(
-                Place { born: born as u32, process: self.process, stamp, lag_s, leaves_upto }
-                    .write(),
-            ),
-            events,
-        }
+        let place = Place {
+            terms: self.terms_of(lack.terms, is_paging),
+            process: self.process,
+            stamp,
+            position,
+            lag_s: lag_s.min(Place::LONGEST_LAG_S.into()) as u16,
+            debt: if is_payday { Debt::None } else { lack.debt },
+            is_paging,
+        };
+        Told { mark: Some(place.write()), events }
     }
 
-    /// Once in each tick. Returns the users who have a device whose news has waited long enough.
+    /// Once in each tick. Returns the users whose polls are to look again.
     pub fn take_due(&self) -> Vec<Arc<Local>> {
         let (mut table, now) = (self.table.write(), self.ticks());
         let count = table.news.partition_point(|(tick, ..)| tick + WAIT <= now);
@@ -273,100 +350,59 @@ impl Presence {
         drop(table);
         let is_due = |(_, stamp, viewer): (_, Micros, std::sync::Weak<Local>)| {
             let (viewer, mut is_due) = (viewer.upgrade()?, false);
-            for device in &mut viewer.inner.lock().devices {
-                if device.viewed.is_some_and(|(upto, _)| upto < stamp) {
-                    (device.due, is_due) = (device.due.max(stamp), true);
+            for viewing in viewer.inner.lock().devices.iter_mut().flat_map(|it| &mut it.viewing) {
+                if viewing.after < stamp {
+                    (viewing.due, is_due) = (viewing.due.max(stamp), true);
                 }
             }
             is_due.then_some(viewer)
         };
-        news.into_iter().filter_map(is_due).collect()
-    }
-
-    /// For when the table has become usable, since viewers were told of nothing meanwhile.
-    pub fn remind_viewers(&self) {
-        let locals = Vec::from_iter(self.locals.lock().values().cloned());
-        let notes =
-            locals.iter().map(|it| (self.ticks(), it.newest.load(SeqCst), Arc::downgrade(it)));
-        self.table.write().news.extend(notes);
-    }
-
-    /// A device may take users for online of whom the table knows nothing, if its token is older than the table's memory.
-    fn square_if_needed(&self, local: &Arc<Local>, inner: &mut Inner, mark: Option<&Mark>) {
-        let is_older = mark.map(Place::read).is_some_and(|place| {
-            place.born != self.born.load(SeqCst) as u32
-                || place.stamp < self.forgotten_upto.load(SeqCst)
-        });
-        if let Some(view) = inner.view.as_mut().filter(|view| is_older && !view.is_unsquared) {
-            view.is_unsquared = true;
-            self.unsquared.lock().push(local.clone());
-        }
-    }
-
-    /// The user of such a device. Each of their small rooms is to be [squared](Self::square).
-    pub fn next_to_square(&self) -> Option<Arc<Local>> {
-        let is_time = self.is_ready() && self.clock.now() > self.born.load(SeqCst) + SQUARED_AFTER;
-        let local = is_time.then(|| self.unsquared.lock().pop())??;
-        local.inner.lock().view.iter_mut().for_each(|view| view.is_unsquared = false);
-        Some(local)
-    }
-
-    pub fn needs_squaring(&self, room: &RoomId) -> bool {
-        let (table, room) = (self.table.read(), self.key_of_room(room));
-        table.watched.contains_key(&room) && !table.squared.contains_key(&room)
-    }
-
-    /// Tells the room's devices that those of its members are offline whom the table lacks.
-    pub fn square(&self, room: &RoomId, members: Vec<OwnedUserId>) {
-        let room = self.key_of_room(room);
-        self.change(|table| {
-            table.stamp += 1;
-            table.squared.insert(room, table.stamp);
-            for user in members {
-                if table.get(&user).is_none() {
-                    table.part(room, user, table.stamp);
-                }
-            }
-        });
+        let mut due = std::mem::take(&mut *self.alarmed.lock());
+        due.extend(news.into_iter().filter_map(is_due));
+        due
     }
 }
 
-/// Oldest first, and each user once. `since` is `None` for a device that has been told nothing so far.
-fn news_for<'t>(
-    table: &'t Table,
-    view: &View,
+/// Oldest first, and each member once.
+fn news_in<'p>(
+    picture: &'p Picture,
     after: Micros,
-    since: Option<Position>,
-    left_behind: Vec<&'t UserId>,
-) -> Vec<(Micros, &'t UserId, Option<&'t Status>)> {
-    let mut news = Vec::new();
-    let mut gone = Vec::from_iter(left_behind.into_iter().map(|user| (0, user)));
-    for &(room, joined) in &view.rooms {
-        let is_new = since.is_none_or(|since| joined > since);
-        let members = table.shown_after(room, if is_new { 0 } else { after });
-        news.extend(members.map(|(stamp, it)| (stamp, &*it.user, Some(&it.claim.status))));
-        if !is_new {
-            gone.extend(table.left_after(room, after).map(|(stamp, it)| (stamp, &*it.user)));
-            let partings = table.watched.get(&room).into_iter().flat_map(|it| &it.partings);
-            gone.extend(partings.filter(|it| it.1 > after).map(|(user, stamp)| (*stamp, &**user)));
-        }
-    }
-    gone.sort_unstable_by_key(|(stamp, user)| (*user, *stamp));
-    gone.dedup_by_key(|(_, user)| *user);
-    gone.retain(|(_, user)| table.get(user).is_none_or(|it| !view.sees(it)));
-    news.extend(gone.into_iter().map(|(stamp, user)| (stamp, user, None)));
-    news.sort_unstable_by_key(|(stamp, user, _)| (*stamp, *user));
-    news.dedup_by_key(|(stamp, user, _)| (*stamp, *user));
+    came: &'p [Arc<Member>],
+    shows: impl Fn(&UserId) -> Showing,
+) -> Vec<(Micros, &'p Member, Showing)> {
+    let rolls =
+        picture.rolls().filter(|roll| roll.newest.load(SeqCst) > after || after < UNKNOWN_UPTO);
+    let all = rolls.flat_map(|roll| &roll.members).map(|member| (member, after));
+    let all = all.chain(came.iter().map(|member| (member, UNKNOWN_UPTO)));
+    let placed = all.filter(|(member, after)| member.shown_at() > *after || *after < UNKNOWN_UPTO);
+    let mut news = Vec::from_iter(placed.filter_map(|(member, after)| {
+        let showing = shows(&member.user);
+        let stamp = match showing {
+            Showing::All => member.shown_at(),
+            Showing::Offline => Member::made_up_stamp(&member.user),
+            Showing::Nothing => return None,
+        };
+        (stamp > after).then_some((stamp, &**member, showing))
+    }));
+    news.sort_unstable_by_key(|(stamp, member, _)| (*stamp, std::ptr::from_ref(*member)));
+    news.dedup_by_key(|(_, member, _)| std::ptr::from_ref(*member));
     news
 }
 
-fn write_event(out: &mut Vec<u8>, user: &UserId, status: Option<&Status>, now: Micros) {
+/// Events that call each of these users offline.
+pub fn offline<'u>(users: impl IntoIterator<Item = &'u UserId>) -> Vec<u8> {
+    let mut events = Vec::new();
+    users.into_iter().for_each(|user| write_event(&mut events, user, &Status::default(), 0));
+    events
+}
+
+fn write_event(out: &mut Vec<u8>, user: &UserId, status: &Status, now: Micros) {
     if !out.is_empty() {
         out.push(b',');
     }
     out.extend_from_slice(br#"{"type":"m.presence","sender":"#);
     serde_json::to_writer(&mut *out, user).expect("an id is text");
     out.extend_from_slice(br#","content":"#);
-    status.unwrap_or(&Status::default()).write_content(out, now);
+    status.write_content(out, now);
     out.push(b'}');
 }

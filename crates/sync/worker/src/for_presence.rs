@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Json, Membership, PRESENCE_MESSAGE, Result};
+use halyard_model::{Error, Frontier, Json, Membership, PRESENCE_MESSAGE, Result};
 use halyard_presence::{Circle, Local, MOST_MESSAGE_BYTES, Presence};
 use halyard_protocol::accounts::GetAccountData;
 use ruma::UserId;
@@ -38,23 +38,54 @@ impl<B: Backend> Worker<B> {
                     all.all_followed().map(|(_, room)| Some((room.id.clone(), room.joined()?)));
                 let data = account.settings_data.iter().find(|data| data.kind == PRESENCE_MESSAGE);
                 let message = data.and_then(|data| message_in(&data.content));
-                Some(Circle { rooms: Option::from_iter(rooms)?, message })
+                Some(Circle { rooms: Option::from_iter(rooms)?, is_partial: false, message })
             },
         )?
     }
 
-    /// The same for any user, also a remote one. It reads the stores if it must.
-    pub async fn circle(&self, user: &UserId, is_local: bool) -> Result<Circle> {
+    /// The same for any user, also a remote one. It reads the stores if it must. With `may_be_partial`, it does
+    /// without the rooms on partitions that are down.
+    pub async fn circle(
+        &self,
+        user: &UserId,
+        is_local: bool,
+        may_be_partial: bool,
+    ) -> Result<Circle> {
         if let Some(circle) = self.circle_at_hand(user) {
             return Ok(circle);
         }
-        let joined = self.rooms_of(user).await?.into_iter();
+        let mut is_partial = false;
+        let is_wanted = |partition: &_| {
+            let is_left_out = may_be_partial && self.0.backend.is_down(*partition);
+            is_partial |= is_left_out;
+            !is_left_out
+        };
+        let joined = self.rooms_on(user, is_wanted).await?.into_iter();
         let joined = joined.filter(|it| it.membership() == Some(Membership::Join));
         let rooms = joined.map(|it| (it.room, it.latest.value.joined)).collect();
+        let log = self.0.published.now().clone();
+        let row = if is_local { self.status_message(&log, user).await? } else { None };
+        Ok(Circle { rooms, is_partial, message: row.flatten() })
+    }
+
+    /// That of a local user, from the store. `None` if they have never had one.
+    pub async fn status_message(
+        &self,
+        log: &Frontier,
+        user: &UserId,
+    ) -> Result<Option<Option<String>>> {
+        let (backend, partition) = (&self.0.backend, log.map.partition_of(user.as_str()));
+        if backend.is_down(partition) {
+            return Err(Error::unavailable("the account's partition is down"));
+        }
         let query = GetAccountData { user: user.into(), room: None, kind: PRESENCE_MESSAGE.into() };
-        let frontier = self.0.published.now().clone();
-        let content = if is_local { self.0.read(&frontier, query).await? } else { None };
-        Ok(Circle { rooms, message: content.as_ref().and_then(message_in) })
+        Ok(backend.read_in_batch(log, partition, query).await?.as_ref().map(message_in))
+    }
+
+    /// Whether its cache knows of every record up to there.
+    pub fn has_read(&self, log: &Frontier) -> bool {
+        let own = self.0.published.now();
+        own.epoch == log.epoch && own.position >= log.position
     }
 
     pub fn wake_for_presence(&self, viewers: &[Arc<Local>]) {

@@ -109,7 +109,9 @@ fn a_deleted_member_is_listed_named_in_the_record_and_takes_their_server_along()
 
     let deleted = room.0.read(members_at(at)).unwrap().deleted;
     assert!(deleted.iter().map(|(_, last)| last.id.as_str()).eq(["$join1", "$join2"]));
-    assert_eq!(room.0.commits(at.previous())[0].1.users, [Hint::of("@bob:here")]);
+    // The room stands for its remote user.
+    let named = ["@bob:here", room_id().as_str()].map(Hint::of);
+    assert_eq!(room.0.commits(at.previous())[0].1.users, named);
     assert_eq!(room.0.read(ReadServers { room: room_id() }).unwrap(), ["here"]);
 }
 

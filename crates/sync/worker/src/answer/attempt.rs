@@ -14,7 +14,7 @@ use halyard_protocol::{
 };
 use ruma::{DeviceId, OwnedDeviceId};
 
-use super::{changes::Changes, poll::Poll, view::View};
+use super::{changes::Changes, poll::Poll, presence::Scene, view::View};
 use crate::{
     Backend, IfLocked,
     cache::{
@@ -171,12 +171,14 @@ impl<B: Backend> Poll<'_, B> {
         let changes = user.with_rooms(upto, |all| {
             let Changes { rooms, typing, keys, has_key_counts, .. } =
                 self.changes(&own, &data, all, &frontier);
-            let is_due = self.look_at_presence(user, &filter.filter, all) || has_key_counts;
-            (rooms.into_iter().cloned().collect(), typing, keys, is_due, all.followed_upto)
+            (rooms.into_iter().cloned().collect(), typing, keys, has_key_counts, all.followed_upto)
         });
-        let (rooms, typing, keys, is_due, followed_upto) = changes.await?;
+        let (rooms, typing, keys, has_key_counts, followed_upto) = changes.await?;
         let mut views = View::open_all(shared, user, &frontier, rooms).await;
         views.iter_mut().for_each(|view| view.may_defer = may_defer);
+        let scene =
+            Scene { user, frontier: &frontier, filter: &filter.filter, settings: &own.settings };
+        let mut prospect = self.presence_at_hand(scene).await?;
 
         let to_device = own.cursor_after(&messages);
         let news = AccountNews {
@@ -192,14 +194,15 @@ impl<B: Backend> Poll<'_, B> {
         };
         let update = Update::work_out(question, &views, news).await?;
         if update.is_empty()
-            && !is_due
+            && !(has_key_counts || prospect.is_due())
             && let Some(quiet) = self.keep_quiet(since, &frontier, followed_upto).await?
         {
             return Ok(quiet);
         }
+        self.await_presence(scene, &mut prospect).await?;
         let shown = typing.after(update.sent_typing(), views.iter().flat_map(View::typing_notices));
         let mut next_batch = own.next_token(&frontier, to_device, shown);
-        let presence = &self.tell_of_presence(user, question, &mut next_batch);
+        let presence = &self.tell_of_presence(scene, prospect, &mut next_batch);
         let response = Response {
             question,
             dialect: self.params.dialect,
@@ -209,7 +212,8 @@ impl<B: Backend> Poll<'_, B> {
             presence,
             key_counts: &own.key_counts.value,
         };
-        self.make_room_for(update.weight(&filter.filter, self.params.gzip)).await?;
+        self.make_room_for(update.weight(&filter.filter, self.params.gzip) + presence.len())
+            .await?;
         Ok(Outcome::Answer(response.render(update, &[], self.params.gzip)))
     }
 

@@ -1,16 +1,75 @@
 //! A poll's part in presence. It keeps its device present, and in `/sync` it is told of others.
 
-use std::sync::Arc;
+mod rooms;
 
-use halyard_answer::{Filter, Question, Since, SyncToken};
-use halyard_model::Session;
-use halyard_presence::{Local, Presence, SINCE, State, Stay, Told, Viewer};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
+use halyard_answer::{Filter, Settings, SyncToken};
+use halyard_model::{Frontier, Position, Session};
+use halyard_presence::{
+    Local, Mark, OwnRoom, OwnRooms, Presence, SINCE, Showing, Sight, State, Stay, Told, Viewer,
+    carried_over, offline, position_of,
+};
+use ruma::{OwnedUserId, UserId};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::rooms::Rooms;
 use super::poll::Poll;
 use crate::{
     Backend,
-    cache::{memberships::Memberships, user::User},
+    cache::{
+        memberships::Memberships,
+        user::{Halt, User},
+    },
+    load,
 };
+
+/// An answer waits this long for its rooms' members to be read. Otherwise a later one brings their presence.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// For one that brings the device a room, and so needs that room's store anyway.
+const LONG_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// What a poll's presence depends on.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub user: &'a User,
+    pub frontier: &'a Frontier,
+    pub filter: &'a Filter,
+    pub settings: &'a Settings,
+}
+
+impl Scene<'_> {
+    fn shows(self, sender: &UserId) -> Showing {
+        match self.filter.allows_presence_of(sender) {
+            true if self.settings.ignores(sender) => Showing::Offline,
+            true => Showing::All,
+            false => Showing::Nothing,
+        }
+    }
+}
+
+/// What an answer is to say of presence.
+#[derive(Default)]
+pub struct Prospect {
+    sight: Sight,
+    patience: Duration,
+    /// Presence has been turned off, and the device may be showing these as present.
+    farewell: Option<BTreeSet<OwnedUserId>>,
+}
+
+impl Prospect {
+    /// Whether presence alone is reason to answer.
+    pub fn is_due(&self) -> bool {
+        self.sight.is_due || self.farewell.is_some()
+    }
+
+    /// Whether an answer should wait a moment.
+    pub fn is_early(&self) -> bool {
+        self.sight.waited.is_some_and(|waited| waited < self.patience)
+    }
+}
 
 impl<B: Backend> Poll<'_, B> {
     /// `None` while presence is off.
@@ -42,50 +101,132 @@ impl<B: Backend> Poll<'_, B> {
         presence.stay(local, self.session(), self.state())
     }
 
-    fn viewer<'v>(&'v self, user: &'v User, filter: &Filter) -> Option<(&'v Presence, Viewer<'v>)> {
-        let (presence, local) = self.presence(user)?;
-        (self.sliding.is_none() && filter.presence_limit() > 0).then_some(())?;
-        let token = self.token.as_ref().ok()?.as_ref();
-        let mark = token.and_then(|token| token.presence.as_deref());
-        let since = token.map(|token| token.position).unwrap_or_default();
-        Some((presence, Viewer { local, session: self.session(), mark, since }))
+    /// The token's, and its position unless that is of a lost history.
+    fn mark(&self, frontier: &Frontier) -> Option<(&Mark, Position)> {
+        let token @ SyncToken { era, position, .. } = self.token.as_ref().ok()?.as_ref()?;
+        let mark = token.presence.as_deref()?;
+        let is_kept =
+            frontier.vouches_for(*era, *position) || frontier.has_inherited(*era, *position);
+        Some((mark, if is_kept { *position } else { Position(0) }))
     }
 
-    /// Returns whether presence alone is reason to answer.
-    pub fn look_at_presence(&self, user: &User, filter: &Filter, all: &Memberships) -> bool {
-        let Some((presence, viewer)) = self.viewer(user, filter) else { return false };
-        let joined = || {
-            let joined = all.all().iter().filter(|own| own.followed.is_some());
-            joined.filter_map(|own| {
-                Some((&*own.standing.room, own.standing.memberships.last()?.position))
-            })
+    fn wants_presence(&self, scene: Scene) -> bool {
+        self.sliding.is_none() && scene.filter.presence_limit() > 0
+    }
+
+    fn viewer<'v>(&'v self, scene: Scene<'v>) -> Option<(&'v Arc<Presence>, Viewer<'v>)> {
+        let Scene { user, frontier, filter, settings } = scene;
+        let (presence, local) = self.presence(user).filter(|_| self.wants_presence(scene))?;
+        let (mark, since) = self.mark(frontier).unzip();
+        let continues =
+            matches!(self.token, Ok(Some(it)) if frontier.vouches_for(it.era, it.position));
+        let viewer = Viewer {
+            local,
+            session: self.session(),
+            mark,
+            since: since.unwrap_or_default(),
+            upto: frontier.position,
+            wants_all: self.params.full_state || !continues,
+            choice: filter.presence_hash() ^ settings.ignored_hash(),
         };
-        let ends = || {
-            all.all().iter().filter_map(|own| {
-                let (room, memberships) = (&*own.standing.room, &own.standing.memberships);
-                Some((
-                    room,
-                    halyard_protocol::Viewer { user: &user.id, memberships }.last_stay_end()?,
-                ))
-            })
+        Some((presence, viewer))
+    }
+
+    /// The position as of which the device is to be told that everybody is offline, since presence is off.
+    fn farewell_at(&self, scene: Scene) -> Option<Position> {
+        let (mark, since) = self.mark(scene.frontier)?;
+        let is_owed = self.shared.config.presence.is_none() && self.wants_presence(scene);
+        is_owed.then(|| position_of(mark, since))
+    }
+
+    /// `None` if that takes an attempt.
+    pub fn look_at_presence(&self, scene: Scene, all: &Memberships) -> Option<Prospect> {
+        let Some((presence, viewer)) = self.viewer(scene) else {
+            return self.farewell_at(scene).is_none().then(Prospect::default);
         };
-        presence.look(viewer, (user.serial, all.last_move), joined, ends)
+        let mut sight = presence.look(viewer, &Rooms { user: scene.user, all });
+        if !sight.readings.is_empty() {
+            let readings = std::mem::take(&mut sight.readings);
+            load::rolls::read(self.shared, presence, viewer.local, readings);
+        }
+        let has_joined = viewer.mark.is_some() && all.last_move > viewer.since;
+        let patience = if viewer.wants_all || has_joined { LONG_PATIENCE } else { PATIENCE };
+        Some(Prospect { sight, patience, farewell: None })
+    }
+
+    /// The same for an attempt.
+    pub async fn presence_at_hand(&self, scene: Scene<'_>) -> Result<Prospect, Halt> {
+        if let Some(at) = self.farewell_at(scene) {
+            let farewell = Box::pin(self.all_seen_at(scene, at)).await?;
+            return Ok(Prospect { farewell, ..Prospect::default() });
+        }
+        if self.viewer(scene).is_none() {
+            return Ok(Prospect::default());
+        }
+        let look = |all: &mut Memberships| self.look_at_presence(scene, all).unwrap_or_default();
+        scene.user.with_rooms(scene.frontier.position, look).await
+    }
+
+    /// For an attempt that is going to answer.
+    pub async fn await_presence(
+        &self,
+        scene: Scene<'_>,
+        prospect: &mut Prospect,
+    ) -> Result<(), Halt> {
+        let awaits_messages = matches!(self.token, Ok(None)) || self.params.full_state;
+        let deadline = Instant::now() + prospect.patience;
+        while (prospect.is_early() || awaits_messages && prospect.sight.lacks_messages())
+            && Instant::now() < deadline
+        {
+            Box::pin(sleep(LOOK_EVERY)).await;
+            *prospect = Box::pin(self.presence_at_hand(scene)).await?;
+        }
+        Ok(())
+    }
+
+    /// `None` if a room cannot be read now.
+    async fn all_seen_at(
+        &self,
+        Scene { user, frontier, .. }: Scene<'_>,
+        at: Position,
+    ) -> Result<Option<BTreeSet<OwnedUserId>>, Halt> {
+        let rooms = user.with_rooms(frontier.position, |all| {
+            let rooms = Rooms { user, all };
+            let joined = rooms.all().filter(|room| room.is_joined_at(at));
+            Vec::from_iter(
+                joined.map(|it| (it.id().to_owned(), it.outline(at).and_then(|it| it.counts))),
+            )
+        });
+        let rooms = rooms.await?;
+        let reads = rooms.iter().map(|(room, counts)| self.shared.joined_if_few(room, at, *counts));
+        let rolls = timeout(LONG_PATIENCE, try_join_all(Vec::from_iter(reads)))
+            .await
+            .ok()
+            .and_then(Result::ok);
+        Ok(rolls.map(|rolls| rolls.into_iter().flatten().chain([user.id.clone()]).collect()))
     }
 
     /// The answer's events. `token` is its next one.
     pub fn tell_of_presence(
         &self,
-        user: &User,
-        question: &Question,
+        scene: Scene,
+        prospect: Prospect,
         token: &mut SyncToken,
     ) -> Vec<u8> {
-        let Question { filter, settings, since, full_state, .. } = *question;
-        let Some((presence, mut viewer)) = self.viewer(user, filter) else { return Vec::new() };
-        if full_state || !matches!(since, Since::Position(_)) {
-            viewer.mark = None;
-        }
-        let shows = |sender: &_| filter.allows_presence_of(sender) && !settings.ignores(sender);
-        let Told { mark, events } = presence.tell(viewer, filter.presence_limit(), shows);
+        let limit = scene.filter.presence_limit();
+        let Told { mark, events } = match (self.viewer(scene), prospect.farewell) {
+            (Some((presence, viewer)), _) => {
+                presence.tell(viewer, prospect.sight, limit, |sender| scene.shows(sender))
+            }
+            (None, Some(users)) => {
+                let users = users.iter().filter(|user| scene.shows(user) != Showing::Nothing);
+                Told { mark: None, events: offline(users.take(limit).map(|user| &**user)) }
+            }
+            (None, None) => {
+                let mark = self.mark(scene.frontier).map(|(mark, since)| carried_over(mark, since));
+                Told { mark, events: Vec::new() }
+            }
+        };
         token.presence = mark.map(Box::new);
         events
     }

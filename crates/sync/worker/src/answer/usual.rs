@@ -21,6 +21,7 @@ use super::{
     attempt::{Outcome, Own},
     changes::Changes,
     poll::Poll,
+    presence::{Prospect, Scene},
     sliding::Sliding,
 };
 use crate::{
@@ -47,7 +48,6 @@ struct Outset<'a, 'r> {
     own: &'a Own<'a>,
     messages: Vec<ToDeviceMessage>,
     changes: &'a Changes<'r>,
-    has_presence: bool,
     is_fenced: bool,
 }
 
@@ -86,26 +86,20 @@ impl<B: Backend> Poll<'_, B> {
             let messages = self.usual_messages(&mut own)?;
             let data = if self.wants_data() { &own.data.as_ref()?[..] } else { &[] };
             let changes = &self.changes(&own, data, all, frontier);
-            let has_presence = self.look_at_presence(user, &own.filter.as_ref()?.filter, all);
-            if changes.is_empty() && messages.is_empty() && !has_presence && !self.must_answer {
+            let (filter, settings) = (&own.filter.as_ref()?.filter, &own.settings);
+            let scene = Scene { user, frontier, filter, settings };
+            let presence = self.look_at_presence(scene, all)?;
+            if changes.is_empty() && messages.is_empty() && !presence.is_due() && !self.must_answer
+            {
                 return self.park_as_usual(frontier);
             }
             (self.shared.config.has_short_way
                 && !changes.has_account_news
                 && !frontier.may_have_lost_after(since))
             .then_some(())?;
-            let outset = Outset {
-                user,
-                frontier,
-                since,
-                own: &own,
-                messages,
-                changes,
-                has_presence,
-                is_fenced,
-            };
+            let outset = Outset { user, frontier, since, own: &own, messages, changes, is_fenced };
             match self.sliding {
-                None => self.sync_as_usual(outset),
+                None => self.sync_as_usual(outset, scene, presence),
                 Some(sliding) => self.slide_as_usual(sliding, outset),
             }
         })?;
@@ -124,7 +118,7 @@ impl<B: Backend> Poll<'_, B> {
         (bytes <= MOST_TO_DEVICE_BYTES).then(|| std::mem::take(messages))
     }
 
-    fn sync_as_usual(&self, outset: Outset) -> Option<Usual> {
+    fn sync_as_usual(&self, outset: Outset, scene: Scene, presence: Prospect) -> Option<Usual> {
         let Outset { user, frontier, own, changes, is_fenced, .. } = outset;
         let (filter, typing) = (&own.filter.as_ref()?.filter, &changes.typing);
         let (terms, mut opened) = (filter.terms()?, Few::new());
@@ -141,15 +135,15 @@ impl<B: Backend> Poll<'_, B> {
         if talk.is_empty()
             && outset.messages.is_empty()
             && !changes.has_key_counts
-            && !outset.has_presence
+            && !presence.is_due()
             && !self.must_answer
         {
             return self.park_as_usual(frontier);
         }
-        self.may_answer(is_fenced).then_some(())?;
+        (self.may_answer(is_fenced) && !presence.is_early()).then_some(())?;
         let shown = typing.after(Talk::sent_typing(&talk), opened.iter().flat_map(Opened::notices));
         let mut next_batch = own.next_token(frontier, own.cursor_after(&outset.messages), shown);
-        let presence = &self.tell_of_presence(user, question, &mut next_batch);
+        let presence = &self.tell_of_presence(scene, presence, &mut next_batch);
         let response = Response {
             question,
             dialect: self.params.dialect,

@@ -315,7 +315,7 @@ impl Memberships {
         self.find(room).is_some_and(|place| self.rooms[place as usize].followed.is_some())
     }
 
-    fn find(&self, room: &RoomId) -> Option<u32> {
+    pub fn find(&self, room: &RoomId) -> Option<u32> {
         self.alike(Hint::of(room.as_str()))
             .find(|place| self.rooms[*place as usize].standing.room == room)
     }

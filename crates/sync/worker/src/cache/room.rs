@@ -318,6 +318,12 @@ impl Room {
         self.state.lock().is_unmoved(after, upto)
     }
 
+    /// Unless a body up to `upto` is due.
+    pub fn if_settled<T>(&self, upto: Position, look: impl FnOnce(&Recent) -> T) -> Option<T> {
+        let state = self.state.lock();
+        state.pending.is_settled(upto).then(|| look(&state.recent))
+    }
+
     pub async fn recent_upto(&self, upto: Position) -> Arc<Recent> {
         self.when_settled(upto, |state| state.recent.clone()).await
     }

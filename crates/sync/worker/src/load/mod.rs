@@ -5,6 +5,7 @@ mod batches;
 mod company;
 mod copies;
 mod filters;
+pub mod rolls;
 mod rosters;
 mod users;
 mod writers;

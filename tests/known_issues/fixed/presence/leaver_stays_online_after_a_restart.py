@@ -24,7 +24,7 @@ async def case() -> str | None:
             await site.stop("node-1")
             site.start()
             await site.in_order()
-        return None if await bobs.start().comes_to_show(ann.user, 45, presence="offline") else "Bob's device shows her online"
+        return None if await bobs.start().comes_to_show(ann.user, presence="offline") else "Bob's device shows her online"
 
 
 run(case)

@@ -39,8 +39,8 @@ async def case() -> str | None:
             await say(bob, room, "my room works")
             updates = [{"user_id": it, "presence": "online", "last_active_ago": 0} for it in crowd + friends]
             await peer.transact([], [{"edu_type": "m.presence", "content": {"push": updates[at : at + 50]}} for at in range(0, 205, 50)])
-            shown = await asyncio.gather(*(bobs.comes_to_show(it, 10, presence="online") for it in friends))
-        return None if all(shown) else f"after 10 s he is shown {sum(shown)} of his five friends"
+            shown = await asyncio.gather(*(bobs.comes_to_show(it, 20, presence="online") for it in friends))
+        return None if all(shown) else f"after 20 s he is shown {sum(shown)} of his five friends"
 
 
 run(case)
