@@ -5,7 +5,10 @@
 
 use std::{
     io,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -48,6 +51,7 @@ pub struct Server {
     pub holders: Mutex<Holders>,
     /// Half of all connections are taken.
     pub is_crowded: AtomicBool,
+    pub are_stores_far: AtomicBool,
     pub sliding_bodies: Bodies,
     pub pickup: Arc<Pickup>,
 }
@@ -55,7 +59,8 @@ pub struct Server {
 impl Server {
     /// `None` while requests are read as they come.
     pub fn next_pickup(&self) -> Option<Instant> {
-        let now = self.ctx.worker.is_in_bursts().then(Instant::now)?;
+        let gains = self.ctx.worker.is_in_bursts() && !self.are_stores_far.load(Relaxed);
+        let now = gains.then(Instant::now)?;
         let beats = self.ctx.cluster.network().schedule().beats(now.into_std())?;
         next_pickup(now, beats.next.into(), beats.period)
     }

@@ -90,6 +90,7 @@ pub async fn serve(
         sliding_bodies: Default::default(),
         holders: Default::default(),
         is_crowded: Default::default(),
+        are_stores_far: Default::default(),
         slow_readers,
         ctx,
         drain: Drain::new(),
@@ -98,7 +99,11 @@ pub async fn serve(
     let easing = server.clone();
     server.ctx.cluster.after_handover(async move { easing.drain.ease().await });
     let picking = server.clone();
-    let pickups = tokio::spawn(async move { picking.pickup.run(|| picking.next_pickup()).await });
+    let pickups = tokio::spawn(async move {
+        let note = |are_far| picking.are_stores_far.store(are_far, Relaxed);
+        let measuring = picking.ctx.cluster.measure_distances(note);
+        tokio::join!(picking.pickup.run(|| picking.next_pickup()), measuring)
+    });
     let (connections, spare_files) = (serve_clients(), Arc::new(Semaphore::new(shares().refused)));
     let refused = metrics::counter!("halyard_connections_refused_total");
     // A displaced connection stays open for as long as its request is being handled.

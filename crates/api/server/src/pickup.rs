@@ -8,6 +8,8 @@
 //! It is asked shortly before each beat. A socket leaves the set whenever it must wait in the middle of
 //! a request or a response, so that bulk moves at full speed.
 //!
+//! Where the stores are far, messages would often miss their beat that way, so there are no pickups.
+//!
 //! # Invariants
 //!
 //! - A request waits here for one period at most, and not at all once the worker or the cluster is quiet.

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use halyard_model::Hint;
-use halyard_wire::Network;
+use halyard_model::{Hint, Role};
+use halyard_schedule::Distances;
+use halyard_wire::{Lane, Network};
 use tokio::time::{Instant, sleep_until};
 
 use crate::Cluster;
+
+const MEASURE_EVERY: Duration = Duration::from_secs(2);
 
 /// The next multiple of `period` on the clock that all nodes share. Waking costs an idle node more than
 /// its work does, so periods should divide one another.
@@ -23,6 +26,19 @@ impl Cluster {
         let (turn, now) = (Hint::of(self.name()).0, Instant::now().into_std());
         if let Some(due) = self.network().schedule().next_gathering(span, turn, now) {
             sleep_until(due.into()).await;
+        }
+    }
+
+    /// Keeps telling whether most stores are [far](Distances). Never ends.
+    pub async fn measure_distances(&self, tell: impl Fn(bool)) {
+        let (network, mut distances) = (self.network(), Distances::default());
+        loop {
+            sleep_until(next_tick(network, MEASURE_EVERY)).await;
+            let map = self.map();
+            let stores = map.nodes.values().filter(|node| node.roles.contains(&Role::Store));
+            let trip = |address| network.round_trip(address, Lane::Quick);
+            distances.note(stores.map(|it| (it.address.clone(), trip(&it.address))));
+            tell(distances.are_most_far());
         }
     }
 }
