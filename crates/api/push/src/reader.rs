@@ -79,7 +79,10 @@ impl<'a> Reader<'a> {
         let _place = shared.place_to_read(reader.user().as_str()).await;
         reader.follow(&shared.ctx.feed.current());
         if let Some(recipient) = reader.recipient() {
-            recipient.until_loaded().await;
+            tokio::select! {
+                () = recipient.until_loaded() => {}
+                _ = shared.ctx.worker.until_down(reader.user(), |_| true) => {}
+            }
         }
         reader
     }
@@ -231,8 +234,19 @@ impl<'a> Reader<'a> {
             };
             return Ok(rooms.into_iter().map(watched).collect());
         }
-        let _place = self.shared.place_to_read(self.user().as_str()).await;
-        let rooms = self.shared.ctx.worker.rooms_on(self.user(), |id| is_wanted(*id)).await?;
+        let (worker, user) = (&self.shared.ctx.worker, self.user());
+        let read = || worker.rooms_on(user, |id| is_wanted(*id));
+        let place = self.shared.place_to_read(user.as_str()).await;
+        let rooms = tokio::select! {
+            biased;
+            // It waits among those who need that partition.
+            down = worker.until_down(user, &is_wanted) => {
+                drop(place);
+                let _place = self.shared.reading.take(down).await;
+                read().await?
+            }
+            rooms = read() => rooms?,
+        };
         let watched = rooms.into_iter().map(|it| At {
             position: it.latest.position,
             value: Watched { room: it.room, memberships: it.memberships },

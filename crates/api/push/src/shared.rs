@@ -44,7 +44,8 @@ pub struct Shared {
     pub recall: Recall,
     /// The latest that a user's pushers hold.
     rules: Mutex<HashMap<OwnedUserId, Weak<Rules>>>,
-    reading: Places<PartitionId>,
+    /// By the partition that is waited for.
+    pub reading: Places<PartitionId>,
     pub judging: Places<OwnedUserId>,
     /// For work that has turned out to be slow.
     pub judging_slowly: Places<OwnedUserId>,

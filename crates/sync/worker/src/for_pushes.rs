@@ -3,14 +3,16 @@
 //! Each answer is `None` if the cache cannot give it, and the pusher then asks the stores. It waits for
 //! the bodies that are due, and for no load.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use halyard_answer::{Few, Prepared, RoomSource, Selection, Settings};
 use halyard_model::{
-    AccountData, CountingRules, Event, Frontier, Membership, Position, Result, RoomTotals, Unread,
+    AccountData, CountingRules, Event, Frontier, Hint, Membership, PartitionId, Position, Result,
+    RoomTotals, Unread,
 };
 use halyard_protocol::At;
 use ruma::{OwnedRoomId, RoomId, UserId};
+use tokio::time::sleep;
 
 use crate::{
     Backend, Live, Worker,
@@ -23,6 +25,8 @@ use crate::{
     },
     shared::Shared,
 };
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A user who is followed for as long as this is held, or until the worker has to start again.
 pub struct Recipient<B = Live> {
@@ -68,6 +72,22 @@ impl<B: Backend> Worker<B> {
         let user = self.0.user(user)?;
         self.0.follow_rooms(&user);
         Ok(Recipient { shared: self.0.clone(), user })
+    }
+
+    /// Ends once one of the wanted partitions on which the user has a room is down.
+    pub async fn until_down(
+        &self,
+        user: &UserId,
+        is_wanted: impl Fn(PartitionId) -> bool,
+    ) -> PartitionId {
+        loop {
+            let partitions = self.0.directory.read().rosters.partitions_of(Hint::of(user.as_str()));
+            let mut wanted = partitions.into_iter().flatten().filter(|id| is_wanted(*id));
+            if let Some(down) = wanted.find(|id| self.0.backend.is_down(*id)) {
+                return down;
+            }
+            sleep(LOOK_EVERY).await;
+        }
     }
 }
 

@@ -1,10 +1,13 @@
 """A partition without a majority holds up only those who need it.
 
-500 users with pushers are in a dead partition's room, and the sync node restarts. Twenty others must get their pushes within 10 s.
-`--control` kills no store.
+500 users with pushers are in a dead partition's room, and the sync node restarts. Twenty others must still get their pushes.
+`--control` kills no store. `--timed` allows them 10 s.
 """
 
+# Timed: --timed
+
 import asyncio
+import sys
 
 from bridge_kit import Gateway, listening, soon
 from cases import CONTROL, run
@@ -32,7 +35,7 @@ async def case() -> str | None:
         await stage.restart_workers()
         await several(others, lambda it: it.insist("GET", sync_path(None)))
         await asyncio.sleep(5)
-        return None if await is_pushed_to_all(10) else "pushes in a healthy room take over 10 s"
+        return None if await is_pushed_to_all(10 if "--timed" in sys.argv else 60) else "pushes in a healthy room do not come"
 
 
 run(case)
