@@ -3,9 +3,9 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use halyard_cluster::Cluster;
-use halyard_model::{Json, TypingRecord};
+use halyard_model::{Json, PartitionId, TypingRecord};
 use halyard_protocol::{
     history::ReadServers,
     outgoing::{Payload, RedactedInQueue, Slots, owner},
@@ -110,20 +110,50 @@ pub fn is_ours(slots: Slots, typing: &TypingRecord) -> bool {
     typing.outgoing && slots.serves(&typing.room)
 }
 
+/// Each partition's notices go in order, one batch at a time. So a dead one holds up only its own.
 pub async fn send_typing(sender: &Sender, mut typed: mpsc::Receiver<TypingRecord>) {
-    let mut batch = Vec::new();
-    while typed.recv_many(&mut batch, TYPING_A_BATCH).await > 0 {
-        let frontier = &sender.feed.current();
-        let addressed =
-            batch.drain(..).map(|TypingRecord { room, user, timeout_ms, .. }| async move {
-                let servers =
-                    sender.cluster.read(frontier, ReadServers { room: room.clone() }).await;
-                let content = json!({ "room_id": room, "typing": timeout_ms > 0, "user_id": user });
-                let edu = Json::of(&json!({ "content": content, "edu_type": "m.typing" }));
-                let others =
-                    servers.into_iter().flatten().filter(|it| !sender.peers.identity().is_ours(it));
-                others.map(move |server| (server, Nudge::Edu(edu.clone())))
-            });
-        send(&sender.cluster, join_all(addressed).await.into_iter().flatten().collect()).await;
+    // For the partitions that have a batch under way.
+    let mut waiting = HashMap::<PartitionId, Vec<TypingRecord>>::new();
+    let (mut under_way, mut arrived) = (FuturesUnordered::new(), Vec::new());
+    let send = |partition, batch| send_batch(sender, batch).map(move |()| partition);
+    loop {
+        let mut due = Vec::new();
+        tokio::select! {
+            count = typed.recv_many(&mut arrived, TYPING_A_BATCH) => {
+                if count == 0 {
+                    return;
+                }
+                for notice in arrived.drain(..) {
+                    let partition = sender.cluster.partition_of(notice.room.as_str());
+                    due.extend((!waiting.contains_key(&partition)).then_some(partition));
+                    let own = waiting.entry(partition).or_default();
+                    own.extend((own.len() < typed.max_capacity()).then_some(notice));
+                }
+            }
+            Some(partition) = under_way.next() => due.push(partition),
+        }
+        for partition in due {
+            match waiting.get_mut(&partition).filter(|own| !own.is_empty()) {
+                Some(own) => {
+                    let batch = own.drain(..own.len().min(TYPING_A_BATCH)).collect();
+                    under_way.push(send(partition, batch));
+                }
+                None => _ = waiting.remove(&partition),
+            }
+        }
     }
+}
+
+async fn send_batch(sender: &Sender, batch: Vec<TypingRecord>) {
+    let frontier = &sender.feed.current();
+    let addressed =
+        batch.into_iter().map(|TypingRecord { room, user, timeout_ms, .. }| async move {
+            let servers = sender.cluster.read(frontier, ReadServers { room: room.clone() }).await;
+            let content = json!({ "room_id": room, "typing": timeout_ms > 0, "user_id": user });
+            let edu = Json::of(&json!({ "content": content, "edu_type": "m.typing" }));
+            let others =
+                servers.into_iter().flatten().filter(|it| !sender.peers.identity().is_ours(it));
+            others.map(move |server| (server, Nudge::Edu(edu.clone())))
+        });
+    send(&sender.cluster, join_all(addressed).await.into_iter().flatten().collect()).await;
 }

@@ -1,10 +1,13 @@
 """A partition without a majority holds up only those who need it.
 
-Bob types in a dead partition's room. Another server must still hear within 2 s that Ann types in hers. With `--control` Bob does not
-type.
+Bob types in a dead partition's room. Another server must still hear that Ann types in hers. A read of his room gives up after 10 s, so
+it is a fault if half of her notices wait for half of that. With `--timed` none may take 3 s. With `--control` Bob does not type.
 """
 
+# Timed: --timed
+
 import asyncio
+import sys
 
 from bridge_kit import soon
 from cases import CONTROL, run
@@ -38,12 +41,16 @@ async def case() -> str | None:
                 await say(user, room, "hello")
                 await user.sync()
             await stage.strike(3)
-            typist = asyncio.create_task(types(bob, his, 3, 0 if CONTROL else 20))
+            typist = asyncio.create_task(types(bob, his, 3, 0 if CONTROL else 100))
+            patience, most_late = (3, 0) if "--timed" in sys.argv else (5, 4)
+            late = 0
             for n in range(10):
                 before = heard()
                 await ann.must("PUT", in_room(hers, f"typing/{escape(ann.user)}"), {"typing": n % 2 == 0, "timeout": 30_000})
-                if not await soon(lambda before=before: heard() > before, 3):
-                    return "Ann's typing takes over 3 s to reach the other server"
+                late += not await soon(lambda before=before: heard() > before, patience)
+                assert await soon(lambda before=before: heard() > before, 60)
+                if late > most_late:
+                    return f"{late} of Ann's notices took over {patience} s to reach the other server"
                 await asyncio.sleep(1)
             typist.cancel()
     return None
