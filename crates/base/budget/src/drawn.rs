@@ -11,7 +11,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Budget, Principal, Resources, Share, overloaded, principal::Present, tab::PATIENCE};
+use crate::{
+    Budget, Principal, Resources, Share, overloaded,
+    principal::Present,
+    tab::{BehindOwnAnswers, PATIENCE},
+};
 
 /// Enough for the longest page of history.
 const FIRST_BYTES: usize = 24 << 20;
@@ -61,7 +65,7 @@ impl Drawn {
     pub async fn raise_to(&mut self, principal: Option<Principal>, bytes: usize) -> Result<()> {
         // Whoever has the overdraft must not wait for anyone, because they may be waiting for it.
         if let Some(principal) = principal.filter(|_| !self.further.is_overdrawn()) {
-            let shared = self.resources.0;
+            let (shared, _noted) = (self.resources.0, BehindOwnAnswers::note());
             let allotment =
                 self.principal.get_or_insert_with(|| shared.allotments.of(principal)).allotment();
             take(&mut self.large, &allotment.large_answers).await?;

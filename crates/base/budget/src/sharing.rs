@@ -1,7 +1,8 @@
 //! Keeps a request that waits for memory from holding up those that share something with it.
 //!
 //! Whoever has the memory may need that thing, which would be a deadlock. And a request may wait
-//! only for its own user's other answers, which that user is free not to read.
+//! only for its own user's other answers, which that user is free not to read. The same goes for one
+//! that waits behind its own user's other reads, which that user is free to make slow.
 
 use std::{
     cell::Cell,
@@ -15,13 +16,27 @@ use tokio::{
     task::coop::unconstrained,
 };
 
+use crate::{Principal, tab};
+
 thread_local! {
-    /// How often a poll on this thread has found that it must wait for memory.
+    /// How often a poll on this thread has found that it must wait apart.
     static WAITS: Cell<u64> = const { Cell::new(0) };
 }
 
+impl Principal {
+    /// Waits for other work of the request's own principal, [`holding`] nothing that others need.
+    pub fn wait_for_own<F: Future>(wait: F) -> impl Future<Output = F::Output> {
+        wait_apart(wait)
+    }
+
+    /// Whether the request waits for memory that only its own principal's other answers hold.
+    pub fn waits_for_own_answers() -> bool {
+        tab::is_behind_own_answers()
+    }
+}
+
 /// Every wait for memory goes through this.
-pub(crate) async fn wait_for_memory<F: Future>(wait: F) -> F::Output {
+pub(crate) async fn wait_apart<F: Future>(wait: F) -> F::Output {
     // A task that has only used up its time on the thread does not wait.
     let mut wait = pin!(unconstrained(wait));
     poll_fn(|cx| {
@@ -32,7 +47,8 @@ pub(crate) async fn wait_for_memory<F: Future>(wait: F) -> F::Output {
     .await
 }
 
-/// Keeps `shared`, such as a lock or a place, while `work` runs, but not once that waits for memory.
+/// Keeps `shared`, such as a lock or a place, while `work` runs, but not once that waits for memory
+/// or [for its own principal](Principal::wait_for_own).
 ///
 /// Here and below, `work` is borrowed, because each layer that owned it would double its size.
 pub fn holding<F: Future>(
@@ -90,7 +106,7 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
-    use crate::{Principal, Resources, answer_for, charge};
+    use crate::{Resources, answer_for, charge};
 
     const SECOND: Duration = Duration::from_secs(1);
 

@@ -22,7 +22,7 @@ use crate::{
     deferring_tag,
     drawn::Drawn,
     must_stream, requeue,
-    sharing::wait_for_memory,
+    sharing::wait_apart,
 };
 
 /// As stored. Building it takes half of a node with 4 GiB.
@@ -53,6 +53,7 @@ pub(crate) struct Tab {
     light_from: Cell<Option<usize>>,
     /// Behind a lock, so that of a request's concurrent reads only one waits for the budget.
     share: OnceCell<Arc<Mutex<Drawn>>>,
+    is_behind_own_answers: Cell<bool>,
     may_stream: Cell<bool>,
     asking: OnceCell<Arc<Semaphore>>,
 }
@@ -184,9 +185,29 @@ async fn draw_on_budget() -> Result<()> {
         let open = || Arc::new(Mutex::new(Drawn::nothing(context.resources)));
         (context.tab.share.get_or_init(open).clone(), context.principal.get())
     });
-    wait_for_memory(async { share.lock().await.raise_to(principal, owed()).await }).await?;
+    wait_apart(async { share.lock().await.raise_to(principal, owed()).await }).await?;
     end_step_if_too_light().await;
     Ok(())
+}
+
+/// While this is kept, the request waits only for its principal's other answers.
+pub(crate) struct BehindOwnAnswers(());
+
+impl BehindOwnAnswers {
+    pub fn note() -> Self {
+        with_open(|tab| tab.is_behind_own_answers.set(true));
+        Self(())
+    }
+}
+
+impl Drop for BehindOwnAnswers {
+    fn drop(&mut self) {
+        with_open(|tab| tab.is_behind_own_answers.set(false));
+    }
+}
+
+pub(crate) fn is_behind_own_answers() -> bool {
+    with_open(|tab| tab.is_behind_own_answers.get()).unwrap_or(false)
 }
 
 fn owed() -> usize {

@@ -274,10 +274,25 @@ impl Links {
         id: PartitionId,
         message: impl Repeatable<T>,
     ) -> Result<T> {
+        self.ask_for_heavy_read(id, false, message).await
+    }
+
+    /// Loads of many users have most rows in common. So all nodes send theirs to the preferred replica, which
+    /// alone caches those rows, unless there are too few partitions to keep every store busy that way.
+    pub async fn ask_for_heavy_read<T: Send + 'static>(
+        &self,
+        id: PartitionId,
+        is_load: bool,
+        message: impl Repeatable<T>,
+    ) -> Result<T> {
         let candidates = || {
             let map = self.map.borrow();
             let Some(placement) = placement(&map, id) else { return self.candidates(Vec::new()) };
-            let mut nodes = topology::read_candidates(&map, placement, &self.name);
+            let stores = || map.nodes.values().filter(|node| node.serves(Role::Store)).count();
+            let mut nodes = match is_load && map.partitions.len() >= stores() {
+                true => topology::leader_candidates(&map, placement),
+                false => topology::read_candidates(&map, placement, &self.name),
+            };
             // A preferred leader that does not lead has given way, and is probably slow.
             let preferred = placement.replicas.first().and_then(|name| map.nodes.get(name));
             let leader = self.routes(id).leader.last_to_answer();
@@ -305,6 +320,11 @@ impl Links {
     ) -> Result<T> {
         let (route, candidates) = (&self.routes(id).quick_reads, || self.leader_first(id));
         route.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
+    }
+
+    /// The replica that [answers first](Self::read_quickly) has been slow about it.
+    pub fn leave_slow_replica(&self, id: PartitionId) {
+        self.routes(id).quick_reads.leave_slow_node(ANY_REPLICA, self.leader_first(id).addresses);
     }
 
     /// Asks any replica, but the leader first, which has new commits soonest and in memory.

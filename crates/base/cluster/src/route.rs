@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use halyard_model::Result;
 use halyard_protocol::Declined;
 use halyard_wire::{Erased, Lane, Message, Network, WireError};
+use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::{
@@ -167,6 +168,18 @@ impl Route {
         }
     }
 
+    /// The node that is asked first has answered, but slowly. Another of `addresses`, of which the first is the
+    /// usual choice, stands in for a while. It is drawn, since the next in order may be dead.
+    pub fn leave_slow_node(&self, search: Search, addresses: Vec<String>) {
+        let now = Instant::now();
+        let favourite = self.memory.favourite(search, |_| true, now).map(|it| it.path.to);
+        let slow = favourite.or_else(|| addresses.first().cloned());
+        let others = addresses.into_iter().filter(|to| Some(to) != slow.as_ref());
+        if let Some(to) = others.choose(&mut rand::rng()) {
+            self.memory.remember(Path { to, via: None }, now);
+        }
+    }
+
     /// The node that has lately answered.
     pub fn last_to_answer(&self) -> Option<String> {
         self.memory.last_to_answer(Instant::now())
@@ -249,6 +262,20 @@ mod tests {
         assert_eq!(route.ask(&caller, search, candidates, Ask).await.reply, Ok(()));
         let favourite = route.memory.favourite(search, |_| false, Instant::now());
         assert_eq!(favourite.unwrap().path, Path { to, via: Some(via) });
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_has_answered_slowly_is_not_asked_first_for_a_while() {
+        let (route, addresses) = (Route::default(), ["a", "b"].map(String::from));
+        let search = Search { what: "a replica", hedge_after: SILENCE, leader_only: false };
+        let first =
+            || route.memory.favourite(search, |_| true, Instant::now()).map(|it| it.path.to);
+        for stand_in in ["b", "a", "b"] {
+            route.leave_slow_node(search, addresses.to_vec());
+            assert_eq!(first().as_deref(), Some(stand_in));
+        }
+        sleep(memory::DETOUR).await;
+        assert_eq!(first(), None);
     }
 
     /// When each call came, as `requests` looked for a leader that is there from `elected` on.

@@ -86,6 +86,11 @@ impl<K: Key> Places<K> {
         given.await.expect("a waiter is dropped only once it has gone")
     }
 
+    /// How many are held.
+    pub fn taken(&self) -> usize {
+        self.1.lock().taken
+    }
+
     fn deal_after(&self, key: &K, change: impl FnOnce(&mut Share<K>)) {
         let (mut state, mut dealt) = (self.1.lock(), Vec::new());
         state.change(key, change);

@@ -257,10 +257,13 @@ pub fn read_heroes(view: &View, query: ReadHeroes) -> Result<Vec<Arc<Event>>> {
 pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
     // Many of a batch share a large room, whose totals take two scans if it has changed since.
     let mut known = HashMap::new();
+    // Other batches have the other members of a small one.
+    let read = |room: &RoomId| view.sharing(|| latest(view, room));
     let mut latest =
-        |room: &RoomId| known.entry(room.to_owned()).or_insert_with(|| latest(view, room)).clone();
+        |room: &RoomId| known.entry(room.to_owned()).or_insert_with(|| read(room)).clone();
     let rooms = |(nth, user): (usize, &OwnedUserId)| {
-        if !HAS_STANDINGS.contains(view, user) {
+        // A worker that asks for counts has found the user in the roster.
+        if query.counted.is_empty() && !HAS_STANDINGS.contains(view, user) {
             return Vec::new();
         }
         let rows = STANDINGS.scan(view, (user,));

@@ -17,7 +17,7 @@ use crate::{
     Rows, THIS_COMMIT, Table, TableNo, Txn,
     erasure::LATE_SWEEP,
     ledger::HEAD,
-    rows::{AsKey, Change, Key, Stamped},
+    rows::{AsKey, Change, Key, Row, Stamped, bounds},
 };
 
 /// What each row was before the commit, with `None` for one that did not exist.
@@ -34,6 +34,8 @@ struct DailySweep {
 /// How many commits can still be taken back once they have positions. A reader further behind
 /// reads as of the position of the last one that cannot.
 const UNDOABLE_COMMITS: u64 = 1024;
+/// On average. Reading so many takes about as long as finding the next commit by a scan of its own.
+const COPIES_HELD_A_COMMIT: usize = 16;
 const SWEPT_A_COMMIT: usize = 1024;
 /// A sweep takes a scan, however little it finds.
 const COMMITS_A_SWEEP: u64 = 128;
@@ -87,31 +89,58 @@ pub(crate) fn keep(txn: &mut Txn, key: &[u8], row: Option<Stamped>) {
     txn.undo_bytes += key.len() + row.map_or(0, |(_, value)| value.len());
 }
 
-/// The commits that the reader must take back, oldest first.
-fn ahead(rows: &Rows) -> &[CommitNo] {
+/// What a reader must take back.
+#[derive(Default)]
+pub(crate) struct Ahead {
+    /// The rows as they were before the first of those commits, which spares each lookup one for each commit.
+    copies: BTreeMap<Bytes, Option<Stamped>>,
+    /// From the first whose copies were too many or too large for that, oldest first.
+    commits: Vec<CommitNo>,
+}
+
+fn ahead(rows: &Rows) -> &Ahead {
     rows.ahead.get_or_init(|| {
+        let mut ahead = Ahead::default();
         if rows.upto() == THIS_COMMIT {
-            return Vec::new();
+            return ahead;
         }
-        let after = |commit: &CommitNo| Some(UNDO.range(rows, (commit.next(),)..).next()?.key.0);
-        std::iter::successors(after(&rows.upto().max(settled_for_reader(rows))), after).collect()
+        let after = |commit: CommitNo| UNDO.range(rows, (commit.next(),)..);
+        let (mut all, read_before) =
+            (after(rows.upto().max(settled_for_reader(rows))), rows.bytes_read.get());
+        let (mut last, mut count, mut most) = (None, 0, 0);
+        let rest = all.find_map(|Row { key: (commit, key), value, .. }| {
+            count += 1;
+            most += if last.replace(commit) == Some(commit) { 0 } else { COPIES_HELD_A_COMMIT };
+            ahead.copies.entry(key).or_insert(value);
+            (count >= most || rows.bytes_read.get() - read_before > rows.allowance / 4)
+                .then_some(commit)
+        });
+        ahead
+            .commits
+            .extend(std::iter::successors(rest, |commit| Some(after(*commit).next()?.key.0)));
+        ahead
     })
 }
 
 /// What the row was for the reader, if it has changed since.
 pub(crate) fn row(rows: &Rows, key: &[u8]) -> Option<Option<Stamped>> {
-    ahead(rows).iter().find_map(|commit| UNDO.get(rows, (commit, Bytes::copy_from_slice(key))))
+    let Ahead { copies, commits } = ahead(rows);
+    let stored = |commit| UNDO.get(rows, (commit, Bytes::copy_from_slice(key)));
+    copies.get(key).cloned().or_else(|| commits.iter().find_map(stored))
 }
 
 /// The same for every row from `start` to just before `end`.
 pub(crate) fn range(rows: &Rows, start: &[u8], end: &[u8]) -> BTreeMap<Bytes, Option<Stamped>> {
-    let copies = ahead(rows).iter().rev().flat_map(|&commit| {
+    let Ahead { copies, commits } = ahead(rows);
+    let stored = commits.iter().rev().flat_map(|&commit| {
         let at = |key| (commit, Bytes::copy_from_slice(key));
         UNDO.range(rows, at(start)..at(end))
     });
     // The oldest copy of a row comes last, and stays.
     let mut earlier = BTreeMap::new();
-    earlier.extend(copies.map(|copy| (copy.key.1, copy.value)));
+    earlier.extend(stored.map(|copy| (copy.key.1, copy.value)));
+    let held = copies.range::<[u8], _>(bounds(start, end.max(start)));
+    earlier.extend(held.map(|(key, row)| (key.clone(), row.clone())));
     earlier
 }
 
@@ -203,6 +232,39 @@ mod tests {
 
     const TABLE: Table<(u8,), u64> = Table::new(TableNo::Test4).undoable();
 
+    fn key_of(commit: u64) -> Bytes {
+        format!("key {commit}").into()
+    }
+
+    fn taken_back(rows: &Rows) -> Vec<u64> {
+        (1..=4).filter(|commit| row(rows, &key_of(*commit)).is_some()).collect()
+    }
+
+    #[test]
+    fn a_lookup_reads_no_copy_by_itself_unless_a_commit_has_many() {
+        for keys in [3, 200] {
+            let mut store = MemoryPartition::new(|_| {});
+            let mut put = |keys: std::ops::Range<u8>, value: u64| {
+                let put = |txn: &mut Txn| {
+                    keys.clone().for_each(|key| TABLE.put(txn, (key,), &value));
+                    Ok(())
+                };
+                store.transact("owner", put).unwrap();
+                store.position()
+            };
+            let before = put(0..100, 0);
+            for (value, keys) in (1..).zip([1, 2, keys, keys + 20, 1]) {
+                put(0..keys, value);
+            }
+            let view = store.view_at(before);
+            assert!((0..=u8::MAX).all(|key| TABLE.get(&view, (key,)) == (key < 100).then_some(0)));
+            assert!(
+                TABLE.scan(&view, ()).map(|row| (row.key.0, row.value)).eq((0..100).zip([0; 100]))
+            );
+            assert_eq!(ahead(&view).commits.len(), if keys == 3 { 0 } else { 3 });
+        }
+    }
+
     #[test]
     fn every_position_reads_as_it_was_through_puts_and_deletions() {
         let (mut store, mut model) = (MemoryPartition::new(|_| {}), BTreeMap::new());
@@ -234,13 +296,13 @@ mod tests {
     fn only_copies_that_no_reader_uses_are_swept_and_each_once() {
         let mut applied = Overlay::new();
         for commit in (1..=4).map(CommitNo) {
-            applied.write(UNDO.change((commit, Bytes::from("key")), Some(&None)), commit);
+            applied.write(UNDO.change((commit, key_of(commit.0)), Some(&None)), commit);
         }
         let head =
             crate::ledger::Head { recorded: CommitNo(UNDOABLE_COMMITS + 2), ..<_>::default() };
         applied.write(HEAD.change((), Some(&head)), head.recorded);
         let rows = Rows::new(std::sync::Arc::new(applied), Overlay::new(), CommitNo(0));
-        assert_eq!(ahead(&rows), [CommitNo(3), CommitNo(4)]);
+        assert_eq!(taken_back(&rows), [3, 4]);
         let mut sweeper = Sweeper::default();
         assert_eq!([(); 2].map(|()| sweeper.sweep(&rows).len()), [2, 0]);
     }
@@ -249,7 +311,7 @@ mod tests {
     fn the_daily_sweep_takes_what_was_ordered_a_call_before_and_fails_readers_behind_that() {
         let mut applied = Overlay::new();
         for commit in (1..=4).map(CommitNo) {
-            applied.write(UNDO.change((commit, Bytes::from("key")), Some(&None)), commit);
+            applied.write(UNDO.change((commit, key_of(commit.0)), Some(&None)), commit);
         }
         let rows = |applied: &Overlay, upto| {
             Rows::new(std::sync::Arc::new(applied.clone()), Overlay::new(), upto)
@@ -262,7 +324,7 @@ mod tests {
         }
         for (upto, is_overtaken) in [(1, true), (2, false)] {
             let rows = rows(&applied, CommitNo(upto));
-            assert_eq!(ahead(&rows), [CommitNo(3), CommitNo(4)]);
+            assert_eq!(taken_back(&rows), [3, 4]);
             assert_eq!(rows.overtaken.get(), is_overtaken);
         }
     }

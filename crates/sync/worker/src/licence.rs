@@ -109,7 +109,7 @@ impl Worker {
         let has_seat = directory.shards.has_seat(&Seat::new(&user, &room))
             || directory.user(&user).is_some_and(|user| user.follows_rooms());
         drop(directory);
-        if !has_seat && self.0.catch_ups.available_permits() > 0 {
+        if !has_seat && !self.0.catch_ups.are_crowded() {
             let worker = self.clone();
             self.0.backend.run(async move { drop(worker.read_seat(&user, &room).await) });
         }

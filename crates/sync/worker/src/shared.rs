@@ -17,7 +17,7 @@ use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
-    sync::{Notify, Semaphore, mpsc},
+    sync::{Notify, mpsc},
     time::Instant,
 };
 
@@ -27,9 +27,10 @@ use crate::{
     cache::{
         aging::Aging,
         bursts::Bursts,
+        catch_ups::{CatchUps, Reader, Reading},
         directory::Directory,
         memo::Memo,
-        misses::{Misses, Unserved},
+        misses::{Misses, QueuesInUse, Unserved},
         room::Room,
     },
     crowd::Crowd,
@@ -38,23 +39,9 @@ use crate::{
     sightings::Sightings,
 };
 
-pub const CATCH_UPS_AT_ONCE: usize = 64;
-/// Of devices whose reads go in batches. A few for each of hundreds of partitions, so that those fill.
-const RETURNS_AT_ONCE: usize = 1024;
-/// For the reads under way to one partition. More would only wait there.
-const CATCH_UP_READ_PERMITS: usize = 128;
-
-/// How a device that is catching up reads the stores.
-#[derive(Clone, Copy)]
-pub enum Reading {
-    InBatches,
-    /// Each read takes so many of its partition's permits.
-    OneByOne(u32),
-}
-
 tokio::task_local! {
-    /// Set while the task works for such a device.
-    pub static CATCHING_UP: Reading;
+    /// Set while the task works for a device that is catching up.
+    pub static CATCHING_UP: Reader;
 }
 
 #[derive(Clone)]
@@ -106,16 +93,12 @@ pub struct Shared<B> {
     pub sightings: Sightings,
     /// Locked last.
     pub scoping: Mutex<Scoping>,
-    pub catch_ups: Semaphore,
-    /// For devices that read [in batches](Reading::InBatches).
-    pub returns: Semaphore,
-    /// For devices whose token is later than `lately`.
-    pub handovers: Semaphore,
+    pub catch_ups: CatchUps,
     /// The position about 30 s ago, or when this worker began.
     pub lately: AtomicU64,
-    catch_up_reads: PerPartition<Semaphore>,
     pub counters: Counters,
     misses: PerPartition<Misses>,
+    queues_in_use: QueuesInUse,
     /// The other ends of `misses`, as they are made.
     unserved: mpsc::UnboundedSender<Unserved>,
     pub rosters_fetched: Notify,
@@ -167,10 +150,7 @@ impl<B: Backend> Shared<B> {
             acknowledgements: Acknowledgements::default(),
             sightings: Sightings::default(),
             scoping: Mutex::default(),
-            catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
-            returns: Semaphore::new(RETURNS_AT_ONCE),
-            handovers: Semaphore::new(CATCH_UPS_AT_ONCE),
-            catch_up_reads: PerPartition::default(),
+            catch_ups: CatchUps::default(),
             counters: Counters {
                 answers: counter!("halyard_sync_answers_total"),
                 usual_answers: counter!("halyard_sync_usual_answers_total"),
@@ -181,6 +161,7 @@ impl<B: Backend> Shared<B> {
                 wake: histogram!("halyard_sync_wake_seconds"),
             },
             misses: PerPartition::default(),
+            queues_in_use: QueuesInUse::default(),
             unserved,
             rosters_fetched: Notify::new(),
             opened_shards,
@@ -211,25 +192,30 @@ impl<B: Backend> Shared<B> {
 
     pub async fn read<Q: Query + Owned>(&self, frontier: &Frontier, query: Q) -> Result<Q::Reply> {
         let partition = frontier.map.partition_of(query.owner());
-        let reads = || Semaphore::new(CATCH_UP_READ_PERMITS);
         self.counters.store_reads.increment(1);
-        let permit = match CATCHING_UP.try_get() {
-            Ok(Reading::InBatches) => {
-                return Box::pin(self.backend.read_in_batch(frontier, partition, query)).await;
-            }
-            Ok(Reading::OneByOne(permits)) => {
-                self.catch_up_reads.get_or_init(partition, reads).acquire_many(permits).await.ok()
-            }
-            Err(_) => None,
+        let Ok(reader) = CATCHING_UP.try_get() else {
+            return self.backend.read(frontier, partition, query).await;
         };
-        halyard_budget::holding(permit, pin!(self.backend.read(frontier, partition, query))).await
+        Box::pin(async {
+            let places = self.catch_ups.place_for_read(reader, partition).await;
+            let read = pin!(async {
+                match reader.reading {
+                    Reading::InBatches => {
+                        self.backend.read_in_batch(frontier, partition, query).await
+                    }
+                    _ => self.backend.read(frontier, partition, query).await,
+                }
+            });
+            halyard_budget::holding(places, read).await
+        })
+        .await
     }
 }
 
 impl<B> Shared<B> {
     pub fn misses(&self, partition: PartitionId) -> &Misses {
         self.misses.get_or_init(partition, || {
-            let (misses, unserved) = Misses::new(partition);
+            let (misses, unserved) = Misses::new(partition, &self.queues_in_use);
             // This fails only once the node has stopped.
             _ = self.unserved.send(unserved);
             misses

@@ -58,11 +58,21 @@ impl View {
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Slice>> {
+        self.look_up(key, false)
+    }
+
+    /// For a small row that others of a crowd will ask for too.
+    pub fn get_shared(&self, key: &[u8]) -> io::Result<Option<Slice>> {
+        self.look_up(key, true)
+    }
+
+    fn look_up(&self, key: &[u8], is_shared: bool) -> io::Result<Option<Slice>> {
         let Moment { seqno, buffers, repeats } = &*self.moment;
         let buffered = buffers.iter().find_map(|buffer| buffer.get(key, *seqno));
         let filed = || self.health.check(self.read_files(|| self.lsm.get(key, *seqno)));
         match (buffered, repeats) {
             (Some(value), _) => Ok(value),
+            (None, Some(repeats)) if is_shared => repeats.get_shared(key, filed),
             (None, Some(repeats)) => repeats.get(key, filed),
             (None, None) => filed(),
         }

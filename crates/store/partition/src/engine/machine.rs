@@ -170,6 +170,10 @@ impl Applied for View {
         read(|| View::get(self, key)).map(stamped)
     }
 
+    fn get_shared(&self, key: &[u8]) -> Option<Stamped> {
+        read(|| View::get_shared(self, key)).map(stamped)
+    }
+
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped> {
         let rows = Reading(uncontained(|| View::range(self, bounds(start, end))));
         Box::new(rows.map(|(key, row)| (key.into(), stamped(row))))

@@ -6,16 +6,15 @@ use std::{
 };
 
 use halyard_budget::contain;
-use halyard_cluster::read_batches::{EncodedQuery, EncodedReply, ReadBatch};
+use halyard_cluster::read_batches::{EncodedQuery, EncodedReply, MOST_REPLY_BYTES, ReadBatch};
 use halyard_model::Horizon;
 use halyard_protocol::{Allowance, Declined, Query};
 
 use super::{Store, hosting::Hosted, serve::measure};
 use crate::{View, builder::Answer};
 
-/// No further read is begun after either of these, so that other workers' batches get their turns.
+/// No further read is begun after this, or after [`MOST_REPLY_BYTES`], so that other workers' batches get their turns.
 const LONGEST: Duration = Duration::from_millis(50);
-const MOST_REPLY_BYTES: usize = 256 << 10;
 
 pub(crate) type AnswerEncoded = Box<dyn Fn(&View, &[u8], Allowance) -> EncodedReply + Send + Sync>;
 

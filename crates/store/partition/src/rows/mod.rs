@@ -37,7 +37,7 @@ pub use table::{Row, Table, TableId};
 pub use versioned::{Recent, Versioned};
 
 use self::merge::Merge;
-use crate::{halves::Halves, staging};
+use crate::{halves::Halves, staging, undo::Ahead};
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     halyard_replica::encode(value).into()
@@ -65,6 +65,11 @@ fn unnumbered(change: &Change) -> Option<Stamped> {
 pub(crate) trait Applied: Send + Sync {
     fn get(&self, key: &[u8]) -> Option<Stamped>;
     fn range(&self, start: &[u8], end: &[u8]) -> Scan<'_, Stamped>;
+
+    /// For [`Rows::sharing`].
+    fn get_shared(&self, key: &[u8]) -> Option<Stamped> {
+        self.get(key)
+    }
 }
 
 pub(crate) fn bounds<'a>(start: &'a [u8], end: &'a [u8]) -> (Bound<&'a [u8]>, Bound<&'a [u8]>) {
@@ -98,8 +103,9 @@ pub struct Rows {
     pub(crate) bytes_read: Cell<usize>,
     /// The deadline or the allowance has ended a scan early, so the answer is worthless.
     pub(crate) is_cut_short: Cell<bool>,
-    /// The commits that [`undo`](crate::undo) takes back, once a table has asked.
-    pub(crate) ahead: OnceCell<Vec<CommitNo>>,
+    /// What [`undo`](crate::undo) takes back, once a table has asked.
+    pub(crate) ahead: OnceCell<Ahead>,
+    is_sharing: Cell<bool>,
     halves: OnceCell<Halves>,
     /// Looking up a row of an owner that has moved fails the query.
     is_guarded: bool,
@@ -122,6 +128,7 @@ impl Rows {
             bytes_read,
             is_cut_short,
             ahead: OnceCell::new(),
+            is_sharing: Cell::new(false),
             halves: OnceCell::new(),
             is_guarded: false,
             least_format: Format::OLDEST_WRITTEN,
@@ -196,7 +203,19 @@ impl Rows {
 
     /// The row as it was before this command.
     pub(crate) fn before_own(&self, key: &[u8]) -> Option<Stamped> {
-        self.pending.get(key).map_or_else(|| self.resolve(self.applied.get(key)?), surviving)
+        let applied = || match self.is_sharing.get() {
+            true => self.applied.get_shared(key),
+            false => self.applied.get(key),
+        };
+        self.pending.get(key).map_or_else(|| self.resolve(applied()?), surviving)
+    }
+
+    /// The rows that `read` looks up stay in memory for other queries, as when each member of a room is
+    /// loaded. They must be small, and hold no event's text. What is read does not depend on it.
+    pub fn sharing<T>(&self, read: impl FnOnce() -> T) -> T {
+        let (was, value) = (self.is_sharing.replace(true), read());
+        self.is_sharing.set(was);
+        value
     }
 
     /// Fails the query if the value is from after its horizon.

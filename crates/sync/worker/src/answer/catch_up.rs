@@ -12,26 +12,26 @@ use std::{
     time::Duration,
 };
 
-use halyard_budget as budget;
+use halyard_budget::{self as budget, Principal};
 use halyard_cluster::read_batches::ReadBatch;
-use halyard_model::{Error, Position};
+use halyard_model::{Error, PartitionId, Position};
 use tokio::time::{Instant, timeout};
 
 use super::{attempt::Outcome, poll::Poll};
 use crate::{
     Backend,
-    cache::user::{Halt, User},
+    cache::{
+        catch_ups::{Kind, Reader},
+        user::{Halt, User},
+    },
     load::{PATIENCE, pause_after_failure},
-    shared::{CATCH_UPS_AT_ONCE, CATCHING_UP, Reading},
+    shared::CATCHING_UP,
 };
 
-/// A huge account, or one that needs a dead partition, goes on without keeping others out. Its
-/// reads still alternate with theirs, for each partition.
-const LONGEST_WITH_PERMIT: Duration = Duration::from_secs(1);
+/// A huge account goes on without keeping others out. Its reads still take turns with theirs, for each partition.
+const LONGEST_WITH_PLACES: Duration = Duration::from_secs(1);
 /// What a device that has been away claims of the gate.
 const WORK: u32 = 2;
-/// What each read takes, unless its device began alone and gives way at the stores.
-const PERMITS_FOR_A_READ: u32 = 8;
 
 impl<B: Backend> Poll<'_, B> {
     pub fn must_catch_up(&self, user: &User, quiet_upto: Position) -> bool {
@@ -55,7 +55,7 @@ impl<B: Backend> Poll<'_, B> {
             !error.is_refusal() && !shared.backend.is_stalled() && began.elapsed() < PATIENCE
         };
         loop {
-            match self.work_out_with_permit(user, quiet_upto).await {
+            match self.work_out_in_turn(user, quiet_upto).await {
                 Err(Halt::Failed(error)) if may_pass(&error) => pause_after_failure().await,
                 outcome => return outcome,
             }
@@ -67,47 +67,71 @@ impl<B: Backend> Poll<'_, B> {
         matches!(&self.token, Ok(Some(token)) if token.position > lately)
     }
 
-    /// A token of lost history makes the answer as large as a first one.
-    fn may_read_in_batches(&self) -> bool {
-        let log = self.shared.published.now();
-        matches!(&self.token, Ok(Some(token)) if log.vouches_for(token.era, token.position))
-            && !self.params.full_state
-            && log.map.format() >= ReadBatch::SINCE
+    /// The position up to which the device holds its rooms. A token of lost history has none.
+    fn held_upto(&self) -> Option<Position> {
+        let token = self.token.as_ref().ok()?.as_ref().filter(|_| !self.params.full_state)?;
+        self.shared.published.now().vouches_for(token.era, token.position).then_some(token.position)
     }
 
-    async fn work_out_with_permit(
-        &self,
-        user: &User,
-        quiet_upto: Position,
-    ) -> Result<Outcome, Halt> {
-        let is_handover = self.is_handover();
-        let is_batched = !is_handover && self.may_read_in_batches();
-        let permits = match (is_handover, is_batched) {
-            (true, _) => &self.shared.handovers,
-            (_, true) => &self.shared.returns,
-            _ => &self.shared.catch_ups,
+    fn kind(&self) -> Kind {
+        let has_batches = self.shared.published.now().map.format() >= ReadBatch::SINCE;
+        match self.held_upto() {
+            _ if self.is_handover() => Kind::Handover,
+            Some(_) if has_batches => Kind::Return,
+            _ => Kind::Whole,
+        }
+    }
+
+    /// Those that the answer will probably read.
+    async fn needed_partitions(&self, user: &User) -> Result<Vec<PartitionId>, Halt> {
+        let (log, since) = (self.shared.published.now().clone(), self.held_upto());
+        let reads_rooms = since.is_some() || self.sliding.is_none_or(|it| it.request.wants_rooms());
+        user.with_rooms(log.position, |all| {
+            let changed = all.among_changed(since.unwrap_or_default(), [].into_iter());
+            let rooms = changed
+                .filter(|_| reads_rooms)
+                .filter(|it| since.is_some() || it.followed.is_some());
+            let mut needed =
+                Vec::from_iter(rooms.map(|it| log.map.partition_of(it.standing.room.as_str())));
+            needed.push(log.map.partition_of(user.id.as_str()));
+            needed.sort_unstable();
+            needed.dedup();
+            needed
+        })
+        .await
+    }
+
+    async fn work_out_in_turn(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
+        let (catch_ups, kind) = (&self.shared.catch_ups, self.kind());
+        let (principal, needed) =
+            (Principal::named(user.id.as_str()), self.needed_partitions(user).await?);
+        let down = || needed.iter().copied().find(|id| self.shared.backend.is_down(*id));
+        let (own, shared) = loop {
+            let was_down = down();
+            let places = catch_ups.take(kind, principal, was_down).await;
+            if down() == was_down {
+                break places;
+            }
         };
-        let mut permit = Some(permits.acquire().await.map_err(Error::unavailable)?);
-        if !is_handover {
+        if kind != Kind::Handover {
             budget::wait_for_turn(budget::Class::Read, WORK).await;
         }
-        let is_alone =
-            !is_handover && self.shared.catch_ups.available_permits() == CATCH_UPS_AT_ONCE - 1;
-        let reading = match is_batched {
-            true => Reading::InBatches,
-            false => Reading::OneByOne(if is_alone { 1 } else { PERMITS_FOR_A_READ }),
-        };
-        let mut working = pin!(CATCHING_UP.scope(reading, self.work_out(user, quiet_upto)));
-        let with_permit = poll_fn(|cx| {
+        let (reader, mut shared) =
+            (Reader { user: principal, reading: catch_ups.reading_of(kind) }, Some(shared));
+        let mut working = pin!(CATCHING_UP.scope(reader, self.work_out(user, quiet_upto)));
+        let with_places = poll_fn(|cx| {
             let step = working.as_mut().poll(cx);
-            // It waits in that line now. Devices of other rooms must not wait for it there.
-            permit.take_if(|_| is_handover && budget::is_taking_turns());
+            // It waits in a line that its user or its room makes. Others must not wait for it there.
+            shared.take_if(|_| {
+                Principal::waits_for_own_answers()
+                    || (kind == Kind::Handover && budget::is_taking_turns())
+            });
             step
         });
-        if let Ok(outcome) = timeout(LONGEST_WITH_PERMIT, with_permit).await {
+        if let Ok(outcome) = timeout(LONGEST_WITH_PLACES, with_places).await {
             return outcome;
         }
-        drop(permit);
+        drop((own, shared));
         working.await
     }
 }

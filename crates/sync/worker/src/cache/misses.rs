@@ -1,16 +1,19 @@
 //! The users whom the cache lacks, queued for each partition that knows of them.
 
-use std::sync::Weak;
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicIsize, AtomicUsize, Ordering::Relaxed},
+};
 
 use halyard_model::{Error, PartitionId, Result};
 use halyard_protocol::{
     At,
     accounts::Account,
-    history::{CountedRooms, MemberRoom},
+    history::{CountedRooms, MANY_USERS, MemberRoom},
 };
 use ruma::OwnedUserId;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::{Mutex, mpsc, oneshot},
     time::Instant,
 };
 
@@ -25,6 +28,8 @@ type Member = (OwnedUserId, CountedRooms);
 pub struct Misses {
     pub accounts: Batches<OwnedUserId, Option<Account>>,
     pub rooms: Batches<Member, Vec<MemberRoom>>,
+    /// Held by the one of those who wait that looks whether the partition is down.
+    pub lookout: Mutex<()>,
 }
 
 pub struct Unserved(
@@ -34,9 +39,29 @@ pub struct Unserved(
 );
 
 impl Misses {
-    pub fn new(partition: PartitionId) -> (Self, Unserved) {
-        let ((accounts, for_accounts), (rooms, for_rooms)) = (Batches::new(), Batches::new());
-        (Self { accounts, rooms }, Unserved(partition, for_accounts, for_rooms))
+    pub fn new(partition: PartitionId, in_use: &QueuesInUse) -> (Self, Unserved) {
+        let (accounts, for_accounts) = Batches::new(in_use.clone());
+        let (rooms, for_rooms) = Batches::new(in_use.clone());
+        (
+            Self { accounts, rooms, lookout: Mutex::default() },
+            Unserved(partition, for_accounts, for_rooms),
+        )
+    }
+
+    /// Reads that nobody waits for are put off meanwhile.
+    pub fn have_backlog(&self) -> bool {
+        self.accounts.waiting.load(Relaxed) + self.rooms.waiting.load(Relaxed) >= MANY_USERS
+    }
+}
+
+/// In how many of a worker's queues somebody waits.
+#[derive(Clone, Default)]
+pub struct QueuesInUse(Arc<AtomicIsize>);
+
+impl QueuesInUse {
+    pub fn count(&self) -> u32 {
+        // One who leaves may be counted before one who came.
+        self.0.load(Relaxed).try_into().unwrap_or(0)
     }
 }
 
@@ -44,11 +69,34 @@ impl Misses {
 pub struct Batches<U, T> {
     urgent: mpsc::Sender<Asked<U, T>>,
     others: mpsc::Sender<Asked<U, T>>,
+    waiting: AtomicUsize,
+    in_use: QueuesInUse,
+}
+
+/// Counts one who waits.
+struct Counted<'a, U, T>(&'a Batches<U, T>);
+
+impl<'a, U, T> Counted<'a, U, T> {
+    fn new(queue: &'a Batches<U, T>) -> Self {
+        if queue.waiting.fetch_add(1, Relaxed) == 0 {
+            queue.in_use.0.fetch_add(1, Relaxed);
+        }
+        Self(queue)
+    }
+}
+
+impl<U, T> Drop for Counted<'_, U, T> {
+    fn drop(&mut self) {
+        if self.0.waiting.fetch_sub(1, Relaxed) == 1 {
+            self.0.in_use.0.fetch_sub(1, Relaxed);
+        }
+    }
 }
 
 pub struct Waiting<U, T> {
     pub urgent: mpsc::Receiver<Asked<U, T>>,
     pub others: mpsc::Receiver<Asked<U, T>>,
+    pub in_use: QueuesInUse,
 }
 
 pub struct Asked<U, T> {
@@ -73,10 +121,11 @@ pub fn abandoned() -> Error {
 }
 
 impl<U, T> Batches<U, T> {
-    pub fn new() -> (Self, Waiting<U, T>) {
+    pub fn new(in_use: QueuesInUse) -> (Self, Waiting<U, T>) {
         let (urgent, first) = mpsc::channel(MOST_WAITING);
         let (others, later) = mpsc::channel(MOST_WAITING);
-        (Self { urgent, others }, Waiting { urgent: first, others: later })
+        let waiting = Waiting { urgent: first, others: later, in_use: in_use.clone() };
+        (Self { urgent, others, waiting: AtomicUsize::new(0), in_use }, waiting)
     }
 
     /// The reply is as of a position that includes every record routed before this call.
@@ -87,6 +136,7 @@ impl<U, T> Batches<U, T> {
         let queue = if is_urgent { &self.urgent } else { &self.others };
         let asked = Asked { user, since: Instant::now(), is_urgent, reply, loading };
         queue.try_send(asked).map_err(|_| BUSY)?;
+        let _counted = Counted::new(self);
         replied.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 }

@@ -4,6 +4,7 @@ pub mod absent;
 pub mod account;
 pub mod aging;
 pub mod bursts;
+pub mod catch_ups;
 pub mod company;
 pub mod copies;
 pub mod counting;

@@ -40,13 +40,20 @@ impl<B: Backend> Shared<B> {
     ) -> At<Vec<MemberRoom>> {
         loop {
             sleep(LOOK_EVERY).await;
-            if self.backend.is_down(partition) {
-                match Box::pin(self.rooms_left(log, user, partition)).await {
-                    Ok(Some(value)) => return At { position: log.position, value },
-                    Ok(None) => return std::future::pending().await,
-                    Err(error) => tracing::debug!(%error, "cannot read a user's absences"),
-                }
+            self.until_down(partition).await;
+            match Box::pin(self.rooms_left(log, user, partition)).await {
+                Ok(Some(value)) => return At { position: log.position, value },
+                Ok(None) => return std::future::pending().await,
+                Err(error) => tracing::debug!(%error, "cannot read a user's absences"),
             }
+        }
+    }
+
+    /// After a restart, a hundred thousand loads wait for their partitions. One of them looks for all.
+    async fn until_down(&self, partition: PartitionId) {
+        let _lookout = self.misses(partition).lookout.lock().await;
+        while !self.backend.is_down(partition) {
+            sleep(LOOK_EVERY).await;
         }
     }
 }

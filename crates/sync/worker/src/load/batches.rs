@@ -5,6 +5,9 @@
 //! holds back only the users who need it, and a user who cannot be read goes behind the others.
 //! Nothing is read for a client that has gone, but one that comes back in time keeps its place.
 //! A user whom another worker has just served is owed promptness, and goes ahead of the backlog.
+//!
+//! A call costs a small machine more than a few users do. So while hundreds of partitions have users waiting,
+//! a small batch waits for more.
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +15,7 @@ use halyard_model::{ClusterMap, Error, PartitionId, Result};
 use halyard_protocol::{At, Query, history::MANY_USERS};
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
@@ -24,6 +27,8 @@ use crate::{
 const MOST_USERS: usize = 512;
 /// Less than the time after which a batch is sent to a second replica.
 const SLOW: Duration = Duration::from_millis(400);
+/// Between two small batches of a worker, on average.
+const BETWEEN_CALLS: Duration = Duration::from_millis(1);
 /// How long a load is tried. A client that is refused turns to another worker, which must ask the
 /// same stores all over again.
 pub const PATIENCE: Duration = Duration::from_secs(25);
@@ -58,10 +63,19 @@ impl<U: Clone, T> Waiting<U, T> {
         partition: PartitionId,
         read: impl Fn(Vec<U>) -> F,
     ) {
-        let mut size = MANY_USERS;
+        let (mut size, mut last_call) = (MANY_USERS, None::<Instant>);
         while let Some(first) = self.next().await {
             let (mut batch, mut most, mut last) = (vec![first], MOST_USERS, None);
             while !batch.is_empty() || last.is_some() {
+                let others_in_use = self.in_use.count().saturating_sub(1);
+                if let Some(due) = last_call.map(|at| at + BETWEEN_CALLS * others_in_use)
+                    && Instant::now() < due
+                    && batch.len() + self.others.len() < MANY_USERS
+                    && !batch.iter().any(|it| it.is_urgent)
+                    && let Ok(Some(urgent)) = timeout_at(due, self.urgent.recv()).await
+                {
+                    batch.insert(0, urgent);
+                }
                 batch = batch.into_iter().filter_map(unless_abandoned).collect();
                 let ahead = batch.iter().take_while(|it| it.is_urgent).count();
                 let urgent = arrived(&mut self.urgent).take(MOST_USERS.saturating_sub(ahead));
@@ -74,7 +88,7 @@ impl<U: Clone, T> Waiting<U, T> {
                 }
                 let (count, began) = (batch.len().min(most).min(size), Instant::now());
                 let reply = read(batch[..count].iter().map(|it| it.user.clone()).collect()).await;
-                size = next_size(count, began.elapsed());
+                (size, last_call) = (next_size(count, began.elapsed()), Some(began));
                 let is_busy = matches!(reply, Err(Error::Overloaded { .. }));
                 match reply {
                     Ok(At { position, value: values }) => {
@@ -127,12 +141,17 @@ pub async fn pause_after_failure() {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::{
+        FutureExt,
+        future::{join_all, try_join_all},
+    };
     use halyard_model::Position;
     use ruma::OwnedUserId;
 
     use super::*;
-    use crate::cache::misses::Batches;
+    use crate::cache::misses::{Batches, QueuesInUse};
 
     /// The size and the wait that batches settle at, when a store serves each worker in turn.
     fn settled(workers: u32, each_user: Duration) -> (usize, Duration) {
@@ -151,7 +170,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_user_who_changes_faster_than_they_can_be_read_holds_back_nobody_else() {
         let user = |nth: u64| OwnedUserId::try_from(format!("@u{nth}:a")).unwrap();
-        let (batches, waiting) = Batches::new();
+        let (batches, waiting) = Batches::new(QueuesInUse::default());
         tokio::spawn(waiting.in_batches(PartitionId(0), move |users| async move {
             sleep(Duration::from_millis(20)).await;
             match users.contains(&user(0)) {
@@ -169,5 +188,36 @@ mod tests {
         for (nth, (loaded, took)) in (0..).zip(loads).skip(1) {
             assert!(loaded == Ok(user(nth)) && took < Duration::from_secs(2), "{nth}: {took:?}");
         }
+    }
+
+    /// 5,000 users come within ten seconds, and each has rooms on 30 of so many partitions, or on all.
+    /// Returns the number of calls, and the longest wait.
+    async fn load_crowd(partitions: u64) -> (usize, Duration) {
+        let (in_use, calls) = (QueuesInUse::default(), Arc::new(AtomicUsize::new(0)));
+        let queues = Vec::from_iter((0..partitions).map(|_| {
+            let ((batches, waiting), calls) = (Batches::new(in_use.clone()), calls.clone());
+            tokio::spawn(waiting.in_batches(PartitionId(0), move |users: Vec<u64>| {
+                calls.fetch_add(1, Relaxed);
+                sleep(Duration::from_millis(5))
+                    .map(|()| Ok(At { position: Position(1), value: users }))
+            }));
+            batches
+        }));
+        let load = async |nth: u64| {
+            sleep(Duration::from_millis(2 * nth)).await;
+            let (began, own) =
+                (Instant::now(), (0..partitions.min(30)).map(|it| (nth * 31 + it) % partitions));
+            try_join_all(own.map(|it| queues[it as usize].ask(nth, None))).await.unwrap();
+            began.elapsed()
+        };
+        let longest = join_all((0..5000).map(load)).await.into_iter().max().unwrap();
+        (calls.load(Relaxed), longest)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_takes_few_calls_however_many_partitions_it_needs() {
+        let (calls, longest) = load_crowd(216).await;
+        assert!(calls < 12_000 && longest < Duration::from_millis(250), "{calls}, {longest:?}");
+        assert!(load_crowd(3).await.1 <= Duration::from_millis(12));
     }
 }

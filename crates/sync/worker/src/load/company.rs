@@ -2,7 +2,7 @@
 //! room does not need that one's partition.
 //!
 //! Nobody waits for it, so it reads at a steady pace, and rests longer when stores are slow. Small rooms
-//! go in batches, which share their packets.
+//! go in batches, which share their packets. A partition at which users wait to be loaded is passed over.
 
 use std::{
     collections::BTreeMap,
@@ -50,7 +50,10 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
             queue.rooms.insert(room.serial, Arc::downgrade(&room));
         }
         let mut is_idle = true;
-        for Unread { rooms, due } in unread.values_mut().filter(|it| it.due <= Instant::now()) {
+        for (partition, Unread { rooms, due }) in &mut unread {
+            if Instant::now() < *due || shared.misses(*partition).have_backlog() {
+                continue;
+            }
             let (batch, started) = (next_batch(rooms), Instant::now());
             let mut has_read = false;
             let reads = join_all(batch.iter().map(|room| read(&shared, room))).await;

@@ -1,6 +1,7 @@
 //! Reads the passes and seats of each shard that has a user here, unless they are [visitors](crate::cache::shard).
 //!
 //! Nobody waits for it, so it asks one partition at a time, and rests longer when stores are slow.
+//! A partition at which users wait to be loaded is passed over.
 
 use std::{sync::Arc, time::Duration};
 
@@ -37,7 +38,9 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>, mut opened: mpsc::Re
         }
         let shards = &mut unread[usize::from(partition.0)];
         let count = shards.len().min(SHARDS_AT_ONCE);
-        if count > 0 {
+        if count > 0 && shared.misses(partition).have_backlog() {
+            sleep(REST).await;
+        } else if count > 0 {
             let started = Instant::now();
             match read(&shared, &frontier, partition, &shards[..count]).await {
                 Err(error) if !error.is_refusal() => tracing::debug!(%error, "cannot read ahead"),

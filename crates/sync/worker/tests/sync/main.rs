@@ -31,6 +31,7 @@ mod standbys;
 mod sticky;
 mod tagged;
 mod truth;
+mod turns;
 mod typing;
 #[path = "../../../../store/history/tests/history/unread_truth.rs"]
 mod unread_truth;

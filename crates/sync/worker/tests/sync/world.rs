@@ -61,6 +61,8 @@ pub struct Inner {
     pub has_beats: bool,
     /// Partitions that fail every request, after a while.
     pub down: BTreeSet<PartitionId>,
+    /// Those of which workers have heard that.
+    pub known_down: BTreeSet<PartitionId>,
     /// A partition that refuses reads at once, and how many it has refused.
     pub busy: Option<PartitionId>,
     pub refusals: usize,
@@ -167,6 +169,7 @@ impl World {
                 copy_delay: Duration::ZERO,
                 users_copied: 0,
                 down: BTreeSet::new(),
+                known_down: BTreeSet::new(),
                 busy: None,
                 refusals: 0,
                 delays_ms: Vec::new(),
@@ -383,6 +386,10 @@ impl Inner {
 }
 
 impl Backend for World {
+    fn is_down(&self, partition: PartitionId) -> bool {
+        self.lock().known_down.contains(&partition)
+    }
+
     async fn borrow_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
         let lender = self.lock().lender.clone()?;
         lender.lend_roster(wanted).await

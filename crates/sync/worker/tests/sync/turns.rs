@@ -1,0 +1,95 @@
+//! A healthy user's catch-up, beside a crowd of others that are stuck or heavy.
+
+use std::{pin::pin, time::Duration};
+
+use futures::future::join_all;
+use halyard_budget::{Principal, Resources, answer_for};
+use halyard_worker::Worker;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::{client::*, loads::name_near, world::*};
+
+const READ: Duration = Duration::from_millis(20);
+
+/// How long the client's sync takes, if it comes once `crowd` has gathered.
+async fn wait_beside(crowd: impl Future, client: &Client, worker: &Worker<World>) -> Duration {
+    let sync = async {
+        sleep(Duration::from_millis(1500)).await;
+        let began = Instant::now();
+        client.ask(worker).await.unwrap();
+        began.elapsed()
+    };
+    tokio::select! {
+        _ = crowd => panic!("the crowd was too quick to tell"),
+        waited = sync => waited,
+    }
+}
+
+fn with_room(world: &World, name: &str) -> Client {
+    world.send(name, [member(name, "join"), message(name, "hello")]);
+    Client::new(world, name)
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_syncs_that_need_a_dead_partition_hold_up_no_other() {
+    let world = World::new();
+    let ann = with_room(&world, &name_near(&world, room("r").as_str(), false));
+    let (worker, dead) = (world.worker(), world.partition_of(room("r").as_str()));
+    let mut stuck = Vec::new();
+    for name in (0..400).map(|n| format!("u{n}")) {
+        world.send("r", [member(&name, "join")]);
+        let loaded = Client::new(&world, &name).filtered(json!({"room": {"rooms": []}}));
+        loaded.ask(&worker).await.unwrap();
+        stuck.push(loaded.filtered(json!({})));
+    }
+    ann.clone().filtered(json!({"room": {"rooms": []}})).ask(&worker).await.unwrap();
+    world.lock().down.insert(dead);
+    world.lock().known_down.insert(dead);
+    let crowd = join_all(stuck.iter().map(|client| client.ask(&worker)));
+    assert!(wait_beside(crowd, &ann, &worker).await < READ);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resyncs_that_their_clients_do_not_read_hold_up_no_other_user() {
+    for users in [1, 40] {
+        let (world, resources) = (World::new(), Resources::default());
+        let (ann, worker) = (with_room(&world, "ann"), world.worker());
+        let long = "x".repeat(60_000);
+        let greedy = Vec::from_iter((0..users).map(|n| {
+            let name = format!("u{n}");
+            world.send(&name, [member(&name, "join")]);
+            world.send(&name, (0..10).map(|_| message(&name, &long)));
+            let mut client = Client::new(&world, &name);
+            client.params.since = Some("s1_1_1_1_1_1_1_1_1".into());
+            (name, client)
+        }));
+        let unread = async |(name, client): &(String, Client)| {
+            let answer = async {
+                answer_for(Principal::named(user(name).as_str()));
+                // This much is free.
+                _ = halyard_budget::charge(1 << 20).await;
+                _ = client.ask(&worker).await;
+                std::future::pending::<()>().await
+            };
+            resources.on_a_tab(answer).await
+        };
+        let crowd = pin!(join_all(greedy.iter().cycle().take(800).map(unread)));
+        assert!(wait_beside(crowd, &ann, &worker).await < READ, "beside {users}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_users_many_reads_hold_up_no_other_users() {
+    let world = World::new();
+    let ann = with_room(&world, "ann");
+    (0..400).for_each(|n| world.send(&format!("r{n}"), [member("mal", "join")]));
+    let (mal, worker) = (Client::new(&world, "mal"), world.worker());
+    let unshared =
+        |limit: usize| mal.clone().filtered(json!({"room": {"timeline": {"limit": limit}}}));
+    let resyncs = Vec::from_iter((1..=64).map(unshared));
+    world.lock().delays_ms = vec![READ.as_millis() as u64; 100_000];
+    let crowd = join_all(resyncs.iter().map(|client| client.ask(&worker)));
+    let waited = wait_beside(crowd, &ann, &worker).await;
+    assert!(waited < 15 * READ, "{waited:?}");
+}
