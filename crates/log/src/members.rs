@@ -100,7 +100,9 @@ pub fn follow(
             group.set_arbiters(arbiters(&map));
             // An empty replica has no map yet.
             let listed = of(if map.version > 0 { &map } else { &configured });
-            let listed = Members { planned: of(&configured).planned, ..listed };
+            // A drained node may have to keep its copy, and then gives the lead to the preferred one.
+            let lead_stays = map.nodes.get(&finder.own.name).is_none_or(|own| !own.draining);
+            let listed = Members { planned: of(&configured).planned, lead_stays, ..listed };
             let look = async {
                 loop {
                     let members = relocated(listed.clone(), &moved, &finder.own);
