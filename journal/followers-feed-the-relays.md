@@ -45,8 +45,8 @@ It is used only with six or more workers' relays, and only if the log's nodes ar
 | A follower that hangs, dies or is cut off | Its relays leave after 300 ms, or 600 if it still sends signs of life. In the model the slowest delivery took 0.73 s. **This is the price:** such a fault used to cost nothing |
 | A follower that is slow, or has a slow link | It reports its health as a relay does, with its round trip to the leader, and its readers go to one with room |
 | A forced recovery | The feeder's tail starts again in the new epoch, like any relay's. One that slept through it gives no answer until it has |
-| Lost history | A feeder that is ahead of the log answers nobody, and is left |
-| The last release | Relays use feeders only from format 8, since an older log node does not say who leads. No packet has changed |
+| Lost history | A feeder has built nothing on its records, so it follows the log back. Its relays then see for themselves that they are ahead |
+| The last release | Relays use feeders only from format 8, since an older log node does not say who leads. No packet has a new field |
 | Size | A feeder keeps a second tail of up to 32 MiB. It always follows, so that a leader which steps down can serve relays without making their workers reload |
 
 ## Wrong guesses
@@ -62,3 +62,8 @@ Once a trial shows that the log answers, a source that is still heard from gets 
 We had first meant to excuse such a source for up to 2 s. But a relay with a slow link of its own would then keep its readers for good, and one that is cut off from the log would use up the whole promise.
 
 In the model, a stall of the slow leader for 1 s, and a handover every 1.5 s, move no reader from its relay, and no body is fetched.
+
+## The answers after a stall
+
+Each answer carries its partitions' rows, and a row lists every commit whose position the partition has yet to record. After a stall, each of the waiting asks got a copy of the whole backlog, which grows with the square of the stall.
+From format 8, answers that share a packet have each row once. In the model, a stall of 1 s added 27% to the bytes that the leader sent its readers in a run of four seconds, and now adds 5%. It shortened no write at that length.

@@ -5,9 +5,10 @@
 3. Every node is killed and started again, those on their copies. The status says that history is lost.
 4. `force-recovery --accept-lost-writes` must end, and everybody must be served again.
 
-`--control` leaves the relay out.
+`--control` leaves the relay out. With `--feeders` there are seven, which the log's followers feed.
 """
 # Also: --stores
+# Also: --feeders
 
 import asyncio
 import sys
@@ -16,12 +17,13 @@ from ops import CONTROL, run, say, sites
 from recovering import LOGS, STORES, copy_running, populate, supervise, unreadable
 
 OLD = STORES if "--stores" in sys.argv else LOGS
+RELAYS = [f"relay-{n + 1}" for n in range(0 if CONTROL else 7 if "--feeders" in sys.argv else 1)]
 PATIENCE = 40
 
 
 async def main() -> list[str]:
     async with sites() as [site]:
-        await site.launch(*LOGS, *STORES, "sync-1", *([] if CONTROL else ["relay-1"]))
+        await site.launch(*LOGS, *STORES, "sync-1", *RELAYS)
         people = await populate(site)
         await asyncio.sleep(2)
         copy_running(site, *OLD)

@@ -89,6 +89,14 @@ fn neither_a_stall_of_the_leader_nor_its_handovers_move_a_reader_from_its_relay(
     }
 }
 
+/// A partition's row grows with its backlog, so a copy in each answer would cost the square of that.
+#[test]
+fn a_stall_of_the_leader_adds_little_to_what_it_must_send() {
+    let [calm, stalled] =
+        [Faults::None, Faults::StallingLeader].map(|it| play(PEAK, it, even, 4).sent_bytes[&0]);
+    assert!(stalled * 10 < calm * 11, "{stalled} bytes against {calm}");
+}
+
 #[test]
 #[ignore = "it prints a model's figures, and takes minutes"]
 fn where_the_time_goes() {
