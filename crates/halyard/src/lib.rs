@@ -13,6 +13,7 @@ mod huge_pages;
 pub mod local;
 mod media_folder;
 mod monitor;
+mod moves;
 mod new_address;
 pub mod node;
 pub mod process;

@@ -208,6 +208,7 @@ impl Node {
             let maps = cluster.watch_map();
             host.locate_groups(move |group| holders(&maps.borrow(), group));
             network.spawn(report_room(host.clone(), cluster.clone()));
+            network.spawn(crate::moves::report_stalls(host.clone(), cluster.clone()));
             network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
             network.spawn(folder.keep_original(host.clone(), cluster.clone()));
         }

@@ -85,6 +85,7 @@ pub async fn start(
     serve::register(network, &leader, &keeper);
     rounds::serve(network, leader.clone());
     network.spawn(keeper.clone().summon_the_silent(network.clone()));
+    network.spawn(keeper.clone().brief_followers(network.clone()));
     network.spawn(keeper.run(network.clone()));
     Ok(Log(leader))
 }

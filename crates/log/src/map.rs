@@ -3,6 +3,7 @@
 //! The keeper gathers heartbeats on the log's leader. The other modules are logic without IO.
 
 mod absence;
+mod briefing;
 mod dealer;
 mod keeper;
 mod liveness;
@@ -10,7 +11,13 @@ mod operator;
 mod placement;
 mod relief;
 mod splits;
+mod stalls;
 mod weights;
+
+use std::time::Duration;
 
 pub use keeper::Keeper;
 pub use placement::{COPIES, first};
+
+/// Of the keeper.
+const TICK: Duration = Duration::from_millis(250);

@@ -54,6 +54,8 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, keeper, async |keeper, asked| keeper.limit_licence(asked));
     let counting = leader.clone();
     room::serve(network, move || counting.leadership().map(|_| counting.frontier().map.clone()));
+    serve(network, keeper, async |keeper, stall| keeper.hear_stall(stall));
+    serve(network, keeper, async |keeper, briefing| keeper.hear_briefing(briefing));
     let own = leader.clone();
     shards::answer_format_6(network, move || own.frontier().map.clone());
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);

@@ -100,6 +100,7 @@ pub enum MapNews {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub name: String,
+    /// In a build of format 8, `live` says whether the node's own map [lists it so](is_listed_live).
     pub node: Node,
     pub zone: Option<String>,
     /// The newest that its build knows.
@@ -110,6 +111,10 @@ pub struct Report {
     /// If it serves clients.
     pub strain: Option<crate::shards::Strain>,
     pub licensing: Licensing,
+}
+
+pub fn is_listed_live(map: &ClusterMap, name: &str, address: &str) -> bool {
+    map.nodes.get(name).is_some_and(|node| node.live && node.address == address)
 }
 
 /// What a worker asks of the map's list of [licences](crate::licences).
@@ -128,6 +133,19 @@ pub struct Leading {
     pub bytes: u64,
     /// Those still include rows that a split gave to another partition.
     pub has_other_half: bool,
+}
+
+/// From a group's leader, from format 8: a copy to this node makes no progress. It is repeated while that lasts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportStall {
+    /// `None` is the log.
+    pub partition: Option<PartitionId>,
+    pub node: String,
+}
+
+impl Message for ReportStall {
+    const NAME: &'static str = "log.ReportStall";
+    type Reply = Result<(), Declined>;
 }
 
 /// Asks a relay for a large body, which it fetches and compresses once for all who want it.

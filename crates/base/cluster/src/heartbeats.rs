@@ -11,7 +11,7 @@ use std::{
 
 use futures::future::join_all;
 use halyard_health::Reading;
-use halyard_model::{Format, PartitionId};
+use halyard_model::{Format, Node, PartitionId};
 use halyard_wire::{Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Batcher,
-    calls::{GetFrontier, Heard, Heartbeat, Leading, Licensing, MapNews, Report, Summon},
+    calls::{
+        GetFrontier, Heard, Heartbeat, Leading, Licensing, MapNews, Report, Summon, is_listed_live,
+    },
     links::Links,
     next_tick,
     shards::Strain,
@@ -115,6 +117,15 @@ impl Heartbeats {
     }
 
     async fn be_heard(&self, complaint: &str) {
+        let was_live = self.is_listed_live();
+        self.report(complaint).await;
+        // The log takes a node back only once that knows that it was given up.
+        if was_live && !self.is_listed_live() {
+            self.report(complaint).await;
+        }
+    }
+
+    async fn report(&self, complaint: &str) {
         let by_the_usual_way = async {
             while let Err(error) = self.reports.submit(self.own_report()).await {
                 tracing::warn!(%error, "{complaint}");
@@ -141,12 +152,17 @@ impl Heartbeats {
         }
     }
 
+    fn is_listed_live(&self) -> bool {
+        let Links { name, node, map, .. } = &*self.links;
+        is_listed_live(&map.borrow(), name, &node.address)
+    }
+
     pub fn own_report(&self) -> Vec<Report> {
         let Links { name, node, zone, network, .. } = &*self.links;
         let Reading { delay, busy, .. } = network.meter().read();
         vec![Report {
             name: name.clone(),
-            node: node.clone(),
+            node: Node { live: self.is_listed_live(), ..node.clone() },
             zone: zone.clone(),
             format: Format::NEWEST,
             leading: self.leading.lock().clone(),

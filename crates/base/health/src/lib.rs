@@ -5,6 +5,7 @@
 //! shards and a relay's readers.
 
 mod core_time;
+mod limit;
 mod memory;
 mod meter;
 mod plan;
@@ -12,8 +13,9 @@ mod reading;
 mod requeue;
 mod window;
 
+pub use limit::Limit;
 pub use memory::Memory;
 pub use meter::Meter;
 pub use plan::{Load, Plan, Planner, SHOWS_AFTER};
-pub use reading::{LATE, Reading};
+pub use reading::{HUNG, LATE, Reading};
 pub use requeue::{requeue, wait_for_a_thread};

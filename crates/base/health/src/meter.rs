@@ -43,8 +43,8 @@ impl Meter {
             sleep_until(due).await;
             // A task that a timer has woken may run ahead of the queue.
             wait_for_a_thread().await;
-            let (now, worked) = (Instant::now(), work_so_far());
-            if self.update(|window| window.note_probe(now - due, worked, now.into_std())) {
+            let late = due.elapsed();
+            if self.note_probe(late, work_so_far()) {
                 if let Some(before) = &mut core
                     && let Some(now) = CoreTime::now()
                     && let Some(taken) = now.share_taken_since(*before)
@@ -53,12 +53,19 @@ impl Meter {
                     self.window.lock().note_core(taken);
                 }
                 let reading = self.read();
-                is_idle = reading.busy < IDLE && reading.delay.max(now - due) <= ON_TIME;
+                is_idle = reading.busy < IDLE && reading.delay.max(late) <= ON_TIME;
                 delay.set(reading.delay);
                 busy.set(reading.busy);
                 slow.set(u8::from(reading.is_slow()));
             }
         }
+    }
+
+    /// A probe has come so `late`, when an average thread had `worked` for so long in all. Returns whether
+    /// the reading is new.
+    pub fn note_probe(&self, late: Duration, worked: Duration) -> bool {
+        let now = Instant::now().into_std();
+        self.update(|window| window.note_probe(late, worked, now))
     }
 
     pub fn read(&self) -> Reading {

@@ -16,14 +16,19 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LATE, Reading, reading::HELD};
+use crate::{
+    LATE, Reading,
+    reading::{FULL, HELD, QUEUEING},
+};
 
 /// From a move that takes effect at once until both nodes' readings have it.
 pub const SHOWS_AFTER: Duration = Duration::from_millis(800);
 /// A full node may have any amount more to do, so it is relieved to well below that.
 const RELIEVED: f32 = 0.6;
-/// A node has room up to this.
+/// A node has room up to this for work that leaves only when it is late.
 const COMFORTABLE: f32 = 0.8;
+/// A full node's work may bring another to this pressure.
+const NOT_YET_FULL: f32 = 0.75;
 /// Beyond that, a move must lower the higher pressure by this much.
 const WORTH_A_MOVE: f32 = 0.1;
 /// And it must leave the taker below this, however long the giver's queue is. A queue shows how long a
@@ -40,6 +45,17 @@ const DELAY_OF_TWICE_THE_WORK: Duration = Duration::from_millis(200);
 const MUCH_LONGER: u32 = 4;
 /// A node that was slow may still be, so it is made this much busier at a time.
 const STEP_OF_RETURN: f32 = 0.15;
+/// A node that is this late is about to break a promise, and each second adds to its queue.
+const DIRE: Duration = Duration::from_millis(200);
+/// For its sake another may be this busy while work arrives, and so be a little late for a moment.
+const WHILE_RESCUING: f32 = 1.3;
+
+// Work goes only where it would not have to leave again.
+const _: () = {
+    assert!(RELIEVED < AT_EASE && AT_EASE < FULL && HELD.as_nanos() < QUEUEING.as_nanos());
+    assert!(NOT_YET_FULL < FULL + QUEUEING.div_duration_f32(DELAY_OF_TWICE_THE_WORK));
+    assert!(COMFORTABLE < MOST_PRESSURE && MOST_PRESSURE < 1.0);
+};
 
 /// A node's reading, and the units of work that it had then.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -180,8 +196,27 @@ impl Plan<'_> {
             && self.loads[from].reading.is_full()
             && (self.planner.is_hasty || giver.is_late() || !self.leaves_more(from, to, units))
             && !taker.is_resting()
-            && pressure(taker) <= (pressure(giver) - WORTH_A_MOVE).clamp(COMFORTABLE, most);
-        self.needs_relief(from) && !self.is_too_much(from, units) && (is_quicker || has_more_room)
+            && pressure(taker) <= (pressure(giver) - WORTH_A_MOVE).clamp(NOT_YET_FULL, most);
+        self.needs_relief(from)
+            && !self.is_too_much(from, units)
+            && (is_quicker || has_more_room || self.rescues(from, to, units))
+    }
+
+    /// Whether a node is so late that its work should go wherever it can be done.
+    pub fn is_dire(&self, node: &str) -> bool {
+        self.loads.get(node).is_some_and(|load| load.reading.wait() >= DIRE)
+    }
+
+    /// Work that has a price comes in small parts, which many takers can share. So each may be over
+    /// its limit, and have been late, if that was far less bad.
+    fn rescues(&self, from: &str, to: &str, units: u32) -> bool {
+        let (taker, gained) = (self.loads[to], self.booked(to).saturating_add_unsigned(units));
+        self.planner.price > 1
+            && self.is_dire(from)
+            && !self.is_overload
+            && self.loads[from].reading.wait()
+                >= (MUCH_LONGER * taker.reading.wait()).max(2 * taker.reading.worst)
+            && taker.with(gained + self.surcharge(gained)).busy < WHILE_RESCUING
     }
 
     /// Whether the taker would have more units than the giver has. A reading shows too much room where time
@@ -206,16 +241,17 @@ impl Plan<'_> {
             return false;
         };
         let is_in_step = self.booked(to) <= 0 || units < self.room(to);
-        // What can leave again at once may take all the room there is.
-        let at_ease = if self.planner.is_hasty { COMFORTABLE } else { AT_EASE };
-        let most = holder.busy.min(holder.busy_lately).max(at_ease);
+        let most = holder.busy.min(holder.busy_lately).max(AT_EASE);
         let is_still_held = taker.delay > holder.delay.max(HELD);
         // If both have been slow, it is best that neither has more than its part.
         let is_fairer = self.booked(to) == 0
             && holder.is_resting()
             && !taker.is_slow()
             && !self.leaves_more(from, to, units + 1);
-        (taker.is_well() || is_fairer) && !is_still_held && is_in_step && taker.busy <= most
+        // A limit must not leave a node idle while another is late with its work.
+        let present = self.loads[to].with(units as i32).busy;
+        let busy = if is_fairer && holder.is_late() { present } else { taker.busy };
+        (taker.is_well() || is_fairer) && !is_still_held && is_in_step && busy <= most
     }
 
     /// Whether a node is well, and not too busy for more.

@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 
 /// A node whose work waits this long is slow, however little it has to do.
 pub const LATE: Duration = Duration::from_millis(50);
-/// So is one that is this busy, if its work has begun to queue. Background work alone makes no queue.
-const FULL: f32 = 0.7;
-const QUEUEING: Duration = Duration::from_millis(15);
+/// No working disk takes this long over one round of writes, or one read.
+pub const HUNG: Duration = Duration::from_secs(1);
+/// A node is slow too if it is this busy, and its work has begun to queue. Background work alone makes no queue.
+pub(crate) const FULL: f32 = 0.7;
+pub(crate) const QUEUEING: Duration = Duration::from_millis(15);
 /// With less delay, whatever a host takes away is not worth counting.
 pub(crate) const HELD: Duration = Duration::from_millis(7);
 
@@ -19,12 +21,12 @@ pub struct Reading {
     pub delay: Duration,
     /// The round trip to a majority of the groups that it leads.
     pub links: Duration,
-    /// For how long its disk has hung.
+    /// For how long its disk has hung, or how long the reads that writes wait for usually take if that is late.
     pub disk: Duration,
     /// The share of the time in which new work could not have begun at once. Time that the host takes away
     /// counts, so a slow machine looks as full as it is.
     pub busy: f32,
-    /// The same over some seconds.
+    /// The same over some seconds, or more if it is near its [limit](crate::Limit).
     pub busy_lately: f32,
     /// The part of that in which it did no work, but was kept from waking.
     pub held: f32,

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Memory, Reading, reading::HELD};
+use crate::{HUNG, Memory, Reading, reading::HELD};
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS: usize = 5;
@@ -25,6 +25,7 @@ pub struct Window {
     worked: Ticks<f32>,
     late: Ticks<f32>,
     links: Ticks<Duration>,
+    disk: Ticks<Duration>,
     memory: Memory,
 }
 
@@ -60,7 +61,9 @@ impl Window {
 
     pub fn note_links_and_disk(&mut self, round_trip: Duration, hung_for: Duration, now: Instant) {
         self.links.push(round_trip);
-        (self.reading.links, self.reading.disk) = (self.links.median(), hung_for);
+        self.disk.push(hung_for);
+        self.reading.links = self.links.median();
+        self.reading.disk = if hung_for >= HUNG { hung_for } else { self.disk.median() };
         self.memory.update(&mut self.reading, now);
     }
 }
@@ -189,12 +192,14 @@ mod tests {
     }
 
     #[test]
-    fn slow_links_count_after_three_ticks_and_a_hung_disk_at_once() {
+    fn slow_links_and_reads_count_after_three_ticks_and_a_hung_disk_at_once() {
         let Node { mut window, now, .. } = Node::new();
         let mut after = |trip_ms, hung_ms| {
             window.note_links_and_disk(MS * trip_ms, MS * hung_ms, now);
             window.reading.wait().as_millis()
         };
         assert_eq!([after(90, 0), after(90, 0), after(90, 0), after(1, 1000)], [1, 1, 90, 1000]);
+        assert_eq!([0; 5].map(|ms| after(1, ms))[4], 1);
+        assert_eq!([300, 0, 200, 100].map(|ms| after(1, ms)), [1, 1, 1, 100]);
     }
 }

@@ -192,6 +192,11 @@ impl Host {
         self.0.all().iter().map(|replica| replica.status()).collect()
     }
 
+    /// Of the groups that this node leads.
+    pub fn newcomers(&self) -> Vec<crate::Newcomer> {
+        self.0.all().iter().flat_map(|replica| crate::newcomers::of(replica)).collect()
+    }
+
     /// Stops the node, as a disk error does.
     pub fn fail(&self, cause: String) {
         self.0.disk.fail(cause);

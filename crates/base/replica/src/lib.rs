@@ -19,6 +19,7 @@ mod leading;
 mod machine;
 mod muting;
 mod net;
+mod newcomers;
 mod pace;
 mod patience;
 mod plan;
@@ -48,6 +49,7 @@ pub use group::{Group, NotLeader};
 pub use host::Host;
 pub use machine::{Batch, Machine};
 pub use net::ListPartitions;
+pub use newcomers::Newcomer;
 pub use proposals::{Leadership, LeadershipLost, Pending, ProposeError, unpack_entry};
 pub use recovery::{
     grants::Grant,

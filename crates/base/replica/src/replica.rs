@@ -151,6 +151,8 @@ pub struct Replica {
     pub allegiance: Arc<Mutex<Allegiance>>,
     /// The followers whose disks took no new writes when they last answered this replica.
     pub exhausted: Arc<Mutex<BTreeSet<ReplicaId>>>,
+    /// How often a follower has fetched part of a snapshot from it, or waited for its turn to.
+    pub stints: Arc<std::sync::atomic::AtomicU64>,
     /// While it leads, the index of the entry that opened its leadership.
     pub opening: watch::Sender<Option<u64>>,
     /// Ends a leadership, so that a new one starts from the applied rows.
@@ -211,6 +213,7 @@ impl Replica {
             starting: tokio::sync::Mutex::new(()),
             incoming: tokio::sync::Mutex::default(),
             exhausted: Arc::default(),
+            stints: Arc::default(),
             opening: watch::Sender::new(None),
             reopen: Notify::new(),
             is_muted: watch::Sender::default(),

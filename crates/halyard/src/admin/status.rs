@@ -184,6 +184,10 @@ pub async fn verdict(config: Config) -> Verdict {
     })
 }
 
+fn owned_shards(survey: &Survey, name: &str) -> usize {
+    survey.map.deal().map_or(0, |deal| deal.holding(name).owned.len())
+}
+
 /// The places of running workers that they have yet to fill.
 fn cold_shards(survey: &Survey) -> usize {
     let holdings = survey.map.deal().into_iter().flat_map(|deal| &deal.holdings);
@@ -275,6 +279,9 @@ impl Report {
                 (Err(error), _) => format!("{name} is down ({error:#})"),
                 (_, "starting") => format!("{name} is starting"),
                 (_, "disk-full") => format!("{name}'s disk is nearly full"),
+                (_, "draining") if *replicas == 0 => {
+                    format!("{name} is draining, with {} shards to go", owned_shards(survey, name))
+                }
                 (_, "draining") => format!("{name} is draining, with {replicas} replicas to go"),
                 (Ok(Inspected { hindrance: Some(cause), .. }), "up") => {
                     format!("{name} cannot serve ({cause})")
@@ -381,7 +388,9 @@ impl NodeReport {
             state: match inspected {
                 None => "down",
                 Some(node) if !node.is_started || !listed.live => "starting",
-                Some(_) if listed.draining && replicas > 0 => "draining",
+                Some(_) if listed.draining && replicas + owned_shards(survey, name) > 0 => {
+                    "draining"
+                }
                 Some(_) if listed.draining => "drained",
                 Some(node) if node.is_disk_full => "disk-full",
                 Some(_) => "up",

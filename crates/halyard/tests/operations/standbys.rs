@@ -132,7 +132,7 @@ async fn the_devices_of_a_killed_worker_are_answered_with_no_read_of_a_store() -
 #[tokio::test]
 async fn a_logout_calls_only_the_holders_of_its_shard() -> Result<()> {
     let (site, holders) = warm_site().await?;
-    // Any worker would serve these requests, but a visitor's message widens its licence.
+    // Any worker would serve these requests, but visitors' messages widen its licence.
     let ann = site.homeserver.register("ann").await?;
     let [standby, owner] = holders[&shard_of(&ann)][..].try_into()?;
     let stranger = (0..3).find(|it| ![standby, owner].contains(it)).context("a third")?;
@@ -158,7 +158,12 @@ async fn a_logout_calls_only_the_holders_of_its_shard() -> Result<()> {
     };
     assert_eq!(log_out(&ann).await?, [true, false]);
 
-    // That was a visitor's message, so the balancer may not be following the deal.
+    // With many visitors' messages, the balancer may not be following the deal.
+    let visitor = site.homeserver.login("ann").await?.via(stranger);
+    for nth in 0..8 {
+        let path = format!("/rooms/{room}/send/visit/{nth}");
+        assert_eq!(visitor.request(Method::PUT, &path, Some(&json!({}))).await?.status, 200);
+    }
     let is_wide = async || Ok(covered(stranger).await? == u64::from(Shard::COUNT));
     eventually("the licence covers all shards again", is_wide).await?;
     assert_eq!(log_out(&site.homeserver.login("ann").await?).await?, [true, true]);

@@ -1,8 +1,8 @@
 //! When a node that is down is given up, and its replicas are rebuilt elsewhere.
 //!
 //! A rebuild copies all of a node's data, so it waits for longer than a reboot takes. Every node of the
-//! log counts, by its own ticks, for how long the map has shown a node as down. So a change of leader
-//! does not begin the wait again.
+//! log counts, by its own ticks, for how long the map has shown a node as down. One that has
+//! restarted is [told](super::briefing). So a change of leader does not begin the wait again.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,6 +11,8 @@ use halyard_model::ClusterMap;
 /// Machines that vanish together were cut off, and have not died. Nor would the rest have room for
 /// all that they held.
 const ZONE_PATIENCE: u32 = 12;
+/// Long enough for a process to restart.
+const LEAST_PATIENCE: Duration = Duration::from_secs(15);
 
 pub struct Absences {
     replace_after: Duration,
@@ -19,7 +21,18 @@ pub struct Absences {
 
 impl Absences {
     pub fn new(replace_after: Duration) -> Self {
-        Self { replace_after, down_for: BTreeMap::new() }
+        Self { replace_after: replace_after.max(LEAST_PATIENCE), down_for: BTreeMap::new() }
+    }
+
+    pub fn down_for(&self) -> &BTreeMap<String, Duration> {
+        &self.down_for
+    }
+
+    /// Goes on from another node's counts, where those began earlier.
+    pub fn hear(&mut self, counts: &BTreeMap<String, Duration>) {
+        for (name, down_for) in &mut self.down_for {
+            *down_for = counts.get(name).copied().unwrap_or_default().max(*down_for);
+        }
     }
 
     pub fn tick(&mut self, elapsed: Duration, map: &ClusterMap) {
@@ -67,5 +80,21 @@ mod tests {
         assert_eq!([after(290, "a1"), after(1, ""), after(290, "a1")], ["", "", ""]);
         assert_eq!(after(300, "a1 b1 b2 c1"), "a1 c1");
         assert_eq!([after(3290, "b1 b2"), after(10, "b1 b2")], ["", "b1 b2"]);
+    }
+
+    #[test]
+    fn the_wait_ends_although_every_node_of_the_log_restarts_within_it() {
+        let mut map = ClusterMap::default();
+        map.nodes.insert("a".into(), Node { live: false, ..Node::new("", [Role::Store]) });
+        let restarted = |leader: &Absences| {
+            let mut next = Absences::new(leader.replace_after);
+            next.tick(Duration::ZERO, &map);
+            next.hear(leader.down_for());
+            next.tick(Duration::from_secs(40), &map);
+            Some(next)
+        };
+        let leaders =
+            std::iter::successors(Some(Absences::new(Duration::from_secs(300))), restarted);
+        assert_eq!(leaders.take(20).position(|it| it.overdue(&map).count() == 1), Some(8));
     }
 }

@@ -59,6 +59,8 @@ impl Default for Advice {
 pub struct Dealer {
     /// By the worker's name.
     pub advice: BTreeMap<String, Advice>,
+    /// For how long the map has shown each node as down, under any leader.
+    pub down_for: BTreeMap<String, Duration>,
     now: Duration,
     next_round: Duration,
     founding_until: Duration,
@@ -165,10 +167,13 @@ impl Dealer {
             let is_expected = served_at.is_none() || self.starting.contains(name);
             let is_awaited =
                 self.outage.is_some_and(|it| is_expected || self.now < it.since + AWAITED_FOR);
+            let down_for =
+                self.down_for.get(name).filter(|_| node(name).is_some_and(|it| !it.live));
+            let away_for = (self.now - served_at.unwrap_or_default())
+                .max(down_for.copied().unwrap_or_default());
             let state = if is_ready(self, name) {
                 State::Ready
-            } else if node(name).is_none() || self.now >= served_at.unwrap_or_default() + GONE_AFTER
-            {
+            } else if node(name).is_none() || away_for >= GONE_AFTER {
                 State::Gone
             } else if is_up || is_awaited {
                 State::Awaited

@@ -9,14 +9,15 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use halyard_cluster::{
     admin::{Request, Status},
-    calls::{Heard, Heartbeat, Licensing, Summon},
+    calls::{Heard, Heartbeat, Licensing, ReportStall, Summon},
     licences::scope::LimitLicence,
     next_tick,
     warmth::ReportWarmth,
 };
-use halyard_model::{ClusterMap, Error, Licence, MapChange, Record, Role, Scope};
+use halyard_model::{ClusterMap, Error, Format, Licence, MapChange, Record, Role, Scope};
 use halyard_protocol::Declined;
 use halyard_replica::Leadership;
 use halyard_wire::Network;
@@ -25,7 +26,9 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{
+    TICK,
     absence::Absences,
+    briefing::{BRIEF_EVERY, BRIEFING_HOLDS_FOR, Briefing},
     dealer::Dealer,
     liveness::{Led, Liveness},
     operator,
@@ -36,7 +39,6 @@ use super::{
 };
 use crate::{founding::Founder, leader::Leader, machine::Entry};
 
-const TICK: Duration = Duration::from_millis(250);
 const SUMMONS_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Keeper {
@@ -49,6 +51,8 @@ pub struct Keeper {
     splitter: Mutex<Splitter>,
     dealer: Mutex<Dealer>,
     relief: Mutex<Relief>,
+    /// The last that this node has given or had.
+    briefed: Mutex<Option<(Briefing, Instant)>>,
     /// Each licence's holder in the next map. A worker asks until it sees that, so these may be lost.
     licences: Mutex<BTreeMap<Licence, Option<String>>>,
     /// Likewise.
@@ -74,6 +78,7 @@ impl Keeper {
             splitter,
             dealer,
             relief: Mutex::default(),
+            briefed: Mutex::default(),
             licences: Mutex::default(),
             scopes: Mutex::default(),
         }
@@ -84,6 +89,9 @@ impl Keeper {
         let map = self.map();
         let mut liveness = self.liveness.lock();
         for report in heartbeat.reports {
+            if liveness.doubts(&map, &report) {
+                continue;
+            }
             if let Some(strain) = report.strain {
                 self.network.schedule().note_worker(strain.busy);
             }
@@ -111,6 +119,17 @@ impl Keeper {
         Ok(())
     }
 
+    pub fn hear_stall(&self, report: ReportStall) -> Result<(), Declined> {
+        self.leader.leadership()?;
+        self.liveness.lock().stalls.hear(report);
+        Ok(())
+    }
+
+    pub fn hear_briefing(&self, briefing: Briefing) {
+        self.absences.lock().hear(&briefing.down_for);
+        *self.briefed.lock() = Some((briefing, Instant::now()));
+    }
+
     pub fn limit_licence(
         &self,
         LimitLicence(licence, scope): LimitLicence,
@@ -130,7 +149,7 @@ impl Keeper {
         let liveness = self.liveness.lock();
         let leader_of = |id| liveness.led(id).map(|led| led.leader.clone());
         let partition_leaders = frontier.map.partition_ids().map(leader_of).collect();
-        let log_leader = self.log_as_led().map(|led| led.leader).unwrap_or_default();
+        let log_leader = self.log_as_led(&liveness).map(|led| led.leader).unwrap_or_default();
         Ok(Status { frontier, log_leader, partition_leaders })
     }
 
@@ -147,7 +166,10 @@ impl Keeper {
                 Ok(Ok(())) => {
                     *self.liveness.lock() = Liveness::default();
                     *self.dealer.lock() = Dealer::default();
-                    *self.relief.lock() = Relief::default();
+                    let briefed = self.briefed.lock().clone();
+                    let briefed = briefed.filter(|(_, at)| at.elapsed() < BRIEFING_HOLDS_FOR);
+                    let pasts = briefed.map(|(briefing, _)| briefing.pasts).unwrap_or_default();
+                    *self.relief.lock() = Relief::new(pasts);
                 }
                 Ok(Err(_closed)) => return,
                 Err(_elapsed) => self.tick(),
@@ -163,6 +185,23 @@ impl Keeper {
         let last_commits = || frontier.partitions.iter().map(|it| it.commit.0);
         self.weights.lock().note(last_commits());
         self.splitter.lock().tick(TICK, last_commits());
+    }
+
+    pub async fn brief_followers(self: Arc<Self>, network: Network) {
+        loop {
+            sleep_until(next_tick(&network, BRIEF_EVERY)).await;
+            let (map, pasts) = (self.map(), self.relief.lock().pasts());
+            let briefing = Briefing { down_for: self.absences.lock().down_for().clone(), pasts };
+            if self.leader.leadership().is_err() || briefing.is_empty() || map.format() < Format(8)
+            {
+                continue;
+            }
+            let nodes = map.log.holders().filter_map(|name| map.nodes.get(name));
+            let followers = nodes.filter(|it| it.live && it.address != network.address());
+            let calls = followers.map(|it| network.call(&it.address, briefing.clone()));
+            drop(timeout(BRIEF_EVERY, join_all(calls)).await);
+            self.hear_briefing(briefing);
+        }
     }
 
     /// One at a time, so that a large cluster which starts whole is no crowd.
@@ -225,7 +264,7 @@ impl Keeper {
 
         let absences = self.absences.lock();
         let overdue = BTreeSet::from_iter(absences.overdue(before));
-        let is_lost = &|name: &str| overdue.contains(name) && liveness.is_lost(name);
+        let is_lost = &|name: &str| overdue.contains(name) && liveness.is_silent(name);
         let led = &before.partition_ids().map(|id| liveness.led(id)).collect_vec();
         let bytes = led.iter().map(|led| led.map_or(0, |led| led.bytes)).collect_vec();
         self.splitter.lock().begin_next(&mut map, led, liveness.full());
@@ -236,14 +275,15 @@ impl Keeper {
             &mut map.partitions,
         );
 
-        let log = self.log_as_led();
+        let log = self.log_as_led(&liveness);
         let led = &[log.as_ref()];
         let facts = Facts { role: Role::Log, nodes, zones, is_lost, full, led, weights: &[] };
         placement::improve(facts, std::slice::from_mut(&mut map.log));
         splits::keep_parents_holders(before, &mut map);
         if let Some(deal) = map.deal() {
             let advice = self.relief.lock().advise(deal, Instant::now().into_std());
-            self.dealer.lock().advice = advice;
+            let mut dealer = self.dealer.lock();
+            (dealer.advice, dealer.down_for) = (advice, absences.down_for().clone());
         }
         let is_deal_alone = map == *before;
         let known = map.deal().cloned().unwrap_or_default();
@@ -276,13 +316,13 @@ impl Keeper {
         self.leader.frontier().map.clone()
     }
 
-    fn log_as_led(&self) -> Option<Led> {
+    fn log_as_led(&self, liveness: &Liveness) -> Option<Led> {
         let group = &self.leader.group;
         Some(Led {
             leader: group.leader()?.name,
             voters: group.status().voters,
-            bytes: 0,
-            has_other_half: false,
+            stalled: liveness.stalls.of(None),
+            ..Led::default()
         })
     }
 }

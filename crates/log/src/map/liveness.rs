@@ -2,25 +2,32 @@
 //!
 //! Time is counted in the keeper's own ticks, so a jump of the clock or a pause of its process
 //! declares nobody dead. A new leader starts every node's silence from zero.
+//!
+//! A report may have lain in a paused relay since before its node stopped. So it brings a node back only if
+//! that knew that the map had given it up.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use halyard_cluster::calls::{Leading, Report};
+use halyard_cluster::calls::{Leading, Report, is_listed_live};
 use halyard_model::{ClusterMap, Format, Node, PartitionId};
+
+use super::stalls::Stalls;
 
 /// Six missed heartbeats. Callers fail over long before this; it only saves them the detour.
 pub const DEAD_AFTER: Duration = Duration::from_secs(3);
-/// Long enough for a process to restart. Replicas
-/// [wait for longer](super::absence), and at least for so long under one leader.
-const LOST_AFTER: Duration = Duration::from_secs(15);
+/// Reports that are further apart than this do not show that their node still runs.
+const STEADY_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Liveness {
+    pub stalls: Stalls,
     now: Duration,
     heard: BTreeMap<String, (Node, Duration)>,
+    /// Of the nodes that wrongly take themselves to be live in the map: when they began to report so, and last did.
+    unaware: BTreeMap<String, (Duration, Duration)>,
     full: BTreeSet<String>,
     formats: BTreeMap<String, Format>,
     zones: BTreeMap<String, Option<String>>,
@@ -28,18 +35,33 @@ pub struct Liveness {
 }
 
 /// A Raft group as its leader described it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Led {
     pub leader: String,
     pub voters: Vec<String>,
     pub bytes: u64,
     /// See [`Leading::has_other_half`].
     pub has_other_half: bool,
+    /// The nodes to which it could not be copied, with the first one first.
+    pub stalled: Vec<String>,
 }
 
 impl Liveness {
     pub fn tick(&mut self, elapsed: Duration) {
         self.now += elapsed;
+        self.stalls.tick(elapsed);
+        self.unaware.retain(|_, (_, last)| self.now <= *last + STEADY_WITHIN);
+    }
+
+    /// Whether a report may be from before the map gave its node up. A node whose own map does not
+    /// follow this one, as after a forced recovery, is believed once it has kept reporting.
+    pub fn doubts(&mut self, map: &ClusterMap, Report { name, node, format, .. }: &Report) -> bool {
+        if !node.live || *format < Format(8) || is_listed_live(map, name, &node.address) {
+            return false;
+        }
+        let (since, last) = self.unaware.entry(name.clone()).or_insert((self.now, self.now));
+        *last = self.now;
+        self.now < *since + DEAD_AFTER
     }
 
     pub fn hear(&mut self, map: &ClusterMap, report: Report) {
@@ -49,7 +71,8 @@ impl Liveness {
             return;
         }
         for (partition, Leading { voters, bytes, has_other_half }) in leading {
-            let led = Led { leader: name.clone(), voters, bytes, has_other_half };
+            let stalled = self.stalls.of(Some(partition));
+            let led = Led { leader: name.clone(), voters, bytes, has_other_half, stalled };
             self.led.insert(partition, (led, self.now));
         }
         match is_full {
@@ -84,8 +107,9 @@ impl Liveness {
         self.formats.get(name).copied().filter(|_| self.silence(name) < DEAD_AFTER)
     }
 
-    pub fn is_lost(&self, name: &str) -> bool {
-        self.silence(name) >= LOST_AFTER
+    /// Whether this leader too has waited for it in vain.
+    pub fn is_silent(&self, name: &str) -> bool {
+        self.silence(name) >= DEAD_AFTER
     }
 
     /// The nodes whose disks were full when they last reported.
@@ -132,14 +156,31 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_node_is_first_dead_and_then_lost() {
+    fn a_silent_node_is_dead() {
         let (mut liveness, mut map) = after_hearing("here");
-        assert!(map.nodes["a"].live);
+        assert!(map.nodes["a"].live && !liveness.is_silent("a"));
         liveness.tick(DEAD_AFTER);
         liveness.update_nodes(&mut map);
-        assert!(!map.nodes["a"].live && !liveness.is_lost("a"));
-        liveness.tick(LOST_AFTER);
-        assert!(liveness.is_lost("a"));
+        assert!(!map.nodes["a"].live && liveness.is_silent("a"));
+    }
+
+    #[test]
+    fn a_report_from_before_a_node_was_given_up_does_not_bring_it_back() {
+        let (mut liveness, mut map) = after_hearing("here");
+        let mut old = report("a", "here");
+        assert!(!liveness.doubts(&map, &old));
+        map.nodes.get_mut("a").unwrap().live = false;
+        assert!(liveness.doubts(&map, &old));
+        map.nodes.clear();
+        let mut doubts_after = |ms| {
+            liveness.tick(Duration::from_millis(ms));
+            liveness.doubts(&map, &old)
+        };
+        assert!([0, 0, 2000, 2000, 1000, 1000].into_iter().all(&mut doubts_after));
+        assert!(!doubts_after(1000), "it keeps reporting");
+
+        old.node.live = false;
+        assert!(!Liveness::default().doubts(&map, &old), "it knows that it must join again");
     }
 
     #[test]

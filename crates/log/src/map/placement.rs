@@ -35,12 +35,13 @@ pub struct Facts<'a> {
 }
 
 impl Facts<'_> {
-    /// The place of a replica that is yet to be copied to a full disk, or to a node that is down and
-    /// drained. That would never end.
+    /// The place of a replica that is yet to be copied to a full disk, to a node that is down and
+    /// drained, or to one that takes nothing. That would never end.
     fn stranded(&self, placement: &Placement, led: &Led) -> Option<usize> {
         let is_stranded = |name: &String| {
             let node = &self.nodes[name];
-            (self.full.contains(name) || node.draining && !node.live) && !led.voters.contains(name)
+            let is_stuck = self.full.contains(name) || led.stalled.contains(name);
+            (is_stuck || node.draining && !node.live) && !led.voters.contains(name)
         };
         placement.replicas.iter().position(is_stranded).filter(|_| placement.moving)
     }

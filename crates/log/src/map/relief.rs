@@ -13,12 +13,13 @@ use std::{
 };
 
 use halyard_cluster::shards::Strain;
-use halyard_health::{LATE, Load, Memory, Plan, Planner, Reading};
+use halyard_health::{LATE, Limit, Load, Memory, Plan, Planner, Reading};
 use halyard_model::{Deal, Holding, Shard};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use self::speeds::{Sample, Speed};
-use super::dealer::Advice;
+use super::{TICK, dealer::Advice};
 
 /// The balancers must hear of a swap, the devices must follow, and the workers must report again.
 const SWAP_SHOWS_AFTER: Duration = Duration::from_secs(2);
@@ -33,6 +34,8 @@ const HELD_IN_A_UNIT: usize = 5;
 /// For one reign of the log's leader.
 pub struct Relief {
     workers: BTreeMap<String, Worker>,
+    /// From the last reign, until each is heard.
+    inherited: BTreeMap<String, Past>,
     planner: Planner,
 }
 
@@ -40,22 +43,45 @@ struct Worker {
     reading: Reading,
     heard: Instant,
     memory: Memory,
+    limit: Limit,
     /// At the last tick.
     owned: Option<usize>,
     speed: Speed,
 }
 
+/// What a worker's next report will not tell.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Past {
+    worst: Duration,
+    memory: Memory,
+    limit: Limit,
+}
+
 impl Default for Relief {
     fn default() -> Self {
-        Self { workers: BTreeMap::new(), planner: Planner::new(SWAP_SHOWS_AFTER, PRICE_OF_A_SWAP) }
+        Self::new(BTreeMap::new())
     }
 }
 
 impl Relief {
+    pub fn new(inherited: BTreeMap<String, Past>) -> Self {
+        let planner = Planner::new(SWAP_SHOWS_AFTER, PRICE_OF_A_SWAP);
+        Self { workers: BTreeMap::new(), inherited, planner }
+    }
+
+    /// Of the workers that have lately been slow.
+    pub fn pasts(&self) -> BTreeMap<String, Past> {
+        let pasts = self.workers.iter().map(|(name, &Worker { reading, memory, limit, .. })| {
+            (name.clone(), Past { worst: reading.worst, memory, limit })
+        });
+        pasts.filter(|(_, it)| it.memory.is_watchful() || it.limit.is_watchful()).collect()
+    }
+
     pub fn hear(&mut self, name: &str, Strain { delay, busy }: Strain, now: Instant) {
         let worker = self.workers.entry(name.to_owned()).or_insert_with(|| {
-            let (reading, memory, owned, speed) = Default::default();
-            Worker { reading, heard: now, memory, owned, speed }
+            let Past { worst, memory, limit } = self.inherited.remove(name).unwrap_or_default();
+            let reading = Reading { worst, ..Reading::default() };
+            Worker { reading, heard: now, memory, limit, owned: None, speed: Speed::default() }
         });
         (worker.reading.delay, worker.reading.busy, worker.heard) = (delay, busy, now);
         worker.memory.update(&mut worker.reading, now);
@@ -69,7 +95,8 @@ impl Relief {
 
         // Only the swaps that the dealer then makes are booked for good.
         let mut planner = self.planner.clone();
-        let mut plan = planner.plan(loads.iter().map(|(name, it)| (name.as_str(), *it)), now);
+        let limited = |(name, load): (&'_ String, &Load)| self.workers[name].limit.apply(*load);
+        let mut plan = planner.plan(loads.iter().map(|it| (it.0.as_str(), limited(it))), now);
         let swapped = relieve(&mut plan, deal, &loads);
         let advice = self.workers.iter().map(|(name, Worker { speed, reading, .. })| {
             let (owned, room) = (deal.holding(name).owned.len(), plan.room(name) as usize);
@@ -104,6 +131,7 @@ impl Relief {
             if let Some(before) = worker.owned.replace(owned).filter(|before| *before != owned) {
                 self.planner.book(name, owned as i32 - before as i32, now);
             }
+            worker.limit.note(Load { reading: worker.reading, units: units_of(&holding) }, TICK);
             let units = units_of(&holding).saturating_add_signed(-self.planner.booked(name, now));
             if is_heard(worker, now) {
                 loads.insert(name.clone(), Load { reading: worker.reading, units });
@@ -138,18 +166,19 @@ fn units_of(holding: &Holding) -> u32 {
 
 /// How many shards each worker should gain or lose, for those that should.
 ///
-/// A swap adds to the work of all, so it is only for a worker that is late, and not merely full. Nor is it
-/// for a time when most have been late.
+/// A swap adds to the work of all, so it is only for a worker that is late, and not merely full. While most
+/// have been late, it is only for one whose lateness is dire.
 fn relieve<'a>(
     plan: &mut Plan,
     deal: &'a Deal,
     loads: &BTreeMap<String, Load>,
 ) -> BTreeMap<&'a str, isize> {
     let mut swapped = BTreeMap::<&str, isize>::new();
-    if 2 * loads.values().filter(|it| it.reading.worst >= LATE).count() > loads.len() {
-        return swapped;
-    }
-    let is_late = |name: &str| plan.needs_relief(name) && loads[name].reading.is_late();
+    let is_common = 2 * loads.values().filter(|it| it.reading.worst >= LATE).count() > loads.len();
+    let is_late = |name: &str| {
+        plan.needs_relief(name)
+            && (plan.is_dire(name) || !is_common && loads[name].reading.is_late())
+    };
     for (giver, own) in deal.holdings.iter().filter(|(name, _)| is_late(name)).collect_vec() {
         let ready = |it: &Holding| (&(&own.owned & &it.warm()) - &it.going).len();
         let others = deal.holdings.iter().filter(|(name, it)| *name != giver && !it.is_stopping);

@@ -204,7 +204,7 @@ mod tests {
     }
 
     fn led(bytes: u64) -> Led {
-        Led { leader: String::new(), voters: Vec::new(), bytes, has_other_half: false }
+        Led { bytes, ..Led::default() }
     }
 
     fn next(splitter: &Splitter, map: &mut ClusterMap, led: &[Led]) -> Option<u16> {

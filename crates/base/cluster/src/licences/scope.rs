@@ -15,9 +15,11 @@ use crate::Cluster;
 
 /// For so many ticks a scope stays wider than is needed, since each change is one of the map.
 const TICKS_BEFORE_NARROWING: u32 = 20;
-/// If so large a part of a tick's messages are visitors', the balancer does not follow the deal, and
+/// If so large a part of the messages are visitors', the balancer does not follow the deal, and
 /// every shard is needed for so many ticks.
 const VISITORS_PART: u32 = 8;
+/// Fewer may be strays. On a quiet worker, the count goes on over many ticks.
+const LEAST_VISITORS: u32 = 8;
 const TICKS_FOR_VISITORS: u32 = 600;
 
 /// Repeated until the map shows it.
@@ -34,7 +36,7 @@ impl Message for LimitLicence {
 pub struct Scoping {
     asked: Option<LimitLicence>,
     held: Option<ShardSet>,
-    /// In this tick.
+    /// Since they last told whether there are visitors.
     messages: u32,
     of_visitors: u32,
     ticks_for_visitors: u32,
@@ -57,8 +59,11 @@ impl Scoping {
 
     /// Twice a second. Returns what to ask of the log.
     pub fn tick(&mut self, map: &ClusterMap, worker: &str, own: Licence) -> Option<LimitLicence> {
-        let has_visitors = self.of_visitors * VISITORS_PART > self.messages;
-        (self.messages, self.of_visitors) = (0, 0);
+        let has_visitors =
+            self.of_visitors >= LEAST_VISITORS && self.of_visitors * VISITORS_PART > self.messages;
+        if has_visitors || self.messages >= LEAST_VISITORS * VISITORS_PART {
+            (self.messages, self.of_visitors) = (0, 0);
+        }
         let ticks_left = self.ticks_for_visitors.saturating_sub(1);
         self.ticks_for_visitors = if has_visitors { TICKS_FOR_VISITORS } else { ticks_left };
         let held = self.held.insert(map.deal()?.holding(worker).held());
@@ -127,6 +132,9 @@ mod tests {
         assert_eq!(next(&mut scoping, &narrow), None);
 
         scoping.note_message(OTHER);
+        assert_eq!(next(&mut scoping, &narrow), None, "a stray changes nothing");
+
+        (1..LEAST_VISITORS).for_each(|_| scoping.note_message(OTHER));
         let widening = scoping.tick(&narrow, "a", licence).unwrap();
         assert_eq!(admitted(&scoping, &narrow), [true, false]);
         assert!(!scoping.admits(&map, licence, OTHER), "that map is from before it was narrowed");

@@ -7,8 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// No working disk takes this long over one round of writes, or one read.
-const STALL: Duration = Duration::from_secs(1);
+use halyard_health::{HUNG, LATE};
+
 /// Nor does a working node take this long over anything, such as flushing or merging a group's rows.
 const STALL_OF_ANY_WORK: Duration = Duration::from_secs(5);
 
@@ -65,15 +65,16 @@ impl Stalls {
         began.min().map_or(Duration::ZERO, |began| now - began)
     }
 
-    /// The same, or zero unless a wait is too long for a working disk.
+    /// The same, of the waits that are too long for a healthy disk. Writes go to all of a group's disks, so a
+    /// slow one holds nothing up. Only the leader reads, so a read counts as soon as it is late.
     pub fn stall(&self, now: Instant) -> Duration {
-        let is_hung = |(since, reader): &(Instant, Option<Reader>)| {
-            now - *since >= STALL && reader.as_ref().is_some_and(Reader::is_blocked)
+        let is_stalled = self.round_began.is_some_and(|began| now - began >= HUNG)
+            || self.waited(now) >= STALL_OF_ANY_WORK;
+        let is_late = |(since, reader): &&(Instant, Option<Reader>)| {
+            now - *since >= LATE && reader.as_ref().is_some_and(Reader::is_blocked)
         };
-        let is_stalled = self.round_began.is_some_and(|began| now - began >= STALL)
-            || self.waited(now) >= STALL_OF_ANY_WORK
-            || self.held.iter().any(is_hung);
-        if is_stalled { self.waited(now) } else { Duration::ZERO }
+        let read = || self.held.iter().filter(is_late).map(|(since, _)| now - *since).max();
+        if is_stalled { self.waited(now) } else { read().unwrap_or_default() }
     }
 }
 
@@ -89,7 +90,7 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    fn a_read_that_hangs_counts_after_a_second_and_one_that_computes_after_five() {
+    fn a_read_that_waits_counts_once_it_is_late_and_one_that_computes_after_five_seconds() {
         let (mut stalls, start) = (Stalls::default(), Instant::now());
         stalls.hold(start, Reader::this_thread());
         assert_eq!([4900, 5000].map(|ms| stall_after(&stalls, start, ms)), [0, 5000]);
@@ -101,7 +102,7 @@ mod tests {
             thread::yield_now();
         }
         stalls.hold(start, Some(reader.clone()));
-        assert_eq!([900, 1000].map(|ms| stall_after(&stalls, start, ms)), [0, 1000]);
+        assert_eq!([40, 300].map(|ms| stall_after(&stalls, start, ms)), [0, 300]);
         stalls.release(start, Some(reader));
         assert_eq!(stall_after(&stalls, start, 1000), 0);
     }

@@ -1,6 +1,14 @@
 //! The calling side. One append to each follower is in flight, and takes all that has gathered.
 
-use std::{collections::BTreeSet, error::Error, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    error::Error,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::{Stream, future::BoxFuture, stream::BoxStream};
 use halyard_wire::{Message, Network};
@@ -45,6 +53,7 @@ pub struct Peers {
     allegiance: Arc<Mutex<Allegiance>>,
     bond: Arc<Mutex<Option<Bond>>>,
     exhausted: Arc<Mutex<BTreeSet<ReplicaId>>>,
+    stints: Arc<AtomicU64>,
     is_muted: watch::Receiver<bool>,
     ballot: Ballot,
     pace: Pace,
@@ -64,6 +73,7 @@ impl Peers {
             allegiance,
             bond: replica.bond.clone(),
             exhausted: replica.exhausted.clone(),
+            stints: replica.stints.clone(),
             is_muted: replica.is_muted.subscribe(),
             ballot: replica.storage.log.ballot.clone(),
             pace,
@@ -103,6 +113,9 @@ impl Peer {
         let call = self.peers.network.call_unless_silent(&address, message, SILENCE);
         let reply = timeout(limit, call).await.map_err(unreachable)?.map_err(unreachable)?;
         self.ensure_not_shunned()?;
+        if matches!(reply, Err(Refusal::Busy)) {
+            self.peers.stints.fetch_add(1, Relaxed);
+        }
         reply.map_err(unreachable)
     }
 
@@ -149,6 +162,7 @@ impl Peer {
             let take = TakeSnapshot { to: self.to, vote, leader, least, is_first };
             let response = self.call(take, DATA_CALL_TIMEOUT).await?;
             self.peers.rebuilds.note_piece(self.to.replica);
+            self.peers.stints.fetch_add((!is_first).into(), Relaxed);
             if let Some(response) = response {
                 return self.heed(&response.vote).map(|()| response);
             }

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use halyard_health::{Load, Meter, Planner};
+use halyard_health::{Limit, Load, Meter, Planner};
 use halyard_schedule::Schedule;
 use halyard_wire::Network;
 use parking_lot::Mutex;
@@ -36,6 +36,7 @@ struct Ticks {
     noted: Noted,
     /// Of the tick before.
     units: u32,
+    limit: Limit,
 }
 
 #[derive(Default)]
@@ -66,6 +67,7 @@ impl Pulse {
         ticks.starved.truncate(TICKS_OF_STARVATION);
         let Noted { units, round_trip, stall } = std::mem::take(&mut ticks.noted);
         ticks.units = units;
+        ticks.limit.note(Load { reading: self.meter.read(), units }, TICK);
         drop(ticks);
         self.meter.note_links_and_disk(round_trip, stall);
         self.ticked.notify_waiters();
@@ -93,7 +95,8 @@ impl Pulse {
     }
 
     pub fn load(&self) -> Load {
-        Load { reading: self.meter.read(), units: self.ticks.lock().units }
+        let Ticks { units, limit, .. } = *self.ticks.lock();
+        limit.apply(Load { reading: self.meter.read(), units })
     }
 }
 

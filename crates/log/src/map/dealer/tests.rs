@@ -371,3 +371,16 @@ fn whatever_has_happened_the_deal_becomes_whole_again() {
         world.assert_whole();
     }
 }
+
+#[test]
+fn a_dead_workers_places_are_filled_after_a_minute_however_often_the_leader_changes() {
+    let mut world = World::settled(3, 0);
+    world.kill(2);
+    for down_s in (0..80).step_by(10) {
+        assert!(down_s > 60 || world.deal().holdings.contains_key(&name(2)));
+        world.dealer = Dealer::default();
+        world.dealer.down_for.insert(name(2), Duration::from_secs(down_s));
+        world.seconds(10);
+    }
+    world.assert_whole();
+}

@@ -25,7 +25,7 @@ pub struct Shift {
 
 pub struct Layout<'a> {
     nodes: Vec<Node<'a>>,
-    groups: Vec<Group>,
+    groups: Vec<Group<'a>>,
     /// How many groups each two nodes share, with the lower number first.
     shared: HashMap<(usize, usize), i64>,
 }
@@ -41,19 +41,23 @@ struct Node<'a> {
     groups: Vec<usize>,
 }
 
-struct Group {
+struct Group<'a> {
     /// In the order of its placement.
     on: Vec<usize>,
     weight: u64,
+    stalled_on: &'a [String],
 }
 
 impl<'a> Layout<'a> {
     pub fn new(facts: &Facts<'a>, placements: &[Placement]) -> Self {
+        // A group that stalls on several nodes may be at fault itself, so the others heed only its first.
+        let stalled =
+            facts.led.iter().flatten().filter_map(|led| led.stalled.first()).collect_vec();
         let nodes = facts.nodes.iter().map(|(name, node)| Node {
             name,
             zone: facts.zones.get(name).map(String::as_str),
             serves: node.serves(facts.role),
-            has_room: !facts.full.contains(name),
+            has_room: !facts.full.contains(name) && !stalled.contains(&name),
             load: 0,
             leads: 0,
             groups: Vec::new(),
@@ -62,7 +66,9 @@ impl<'a> Layout<'a> {
             Self { nodes: nodes.collect(), groups: Vec::new(), shared: HashMap::new() };
         for (group, placement) in placements.iter().enumerate() {
             let weight = facts.weights.get(group).copied().unwrap_or(1);
-            layout.groups.push(Group { on: Vec::new(), weight });
+            let led = facts.led.get(group).copied().flatten();
+            let stalled_on = led.map_or(&[][..], |led| &led.stalled);
+            layout.groups.push(Group { on: Vec::new(), weight, stalled_on });
             for name in &placement.replicas {
                 let node = layout.nodes.binary_search_by_key(&&**name, |node| node.name);
                 let to = Some(node.expect("a node that holds a replica stays in the map"));
@@ -95,7 +101,7 @@ impl<'a> Layout<'a> {
     }
 
     pub fn apply(&mut self, Shift { group, slot, to }: Shift) {
-        let Group { on, weight } = &mut self.groups[group];
+        let Group { on, weight, .. } = &mut self.groups[group];
         let from = slot.map(|slot| on.remove(slot));
         for (node, change) in [(from, -1), (to, 1)] {
             let Some(node) = node else { continue };
@@ -170,8 +176,9 @@ impl<'a> Layout<'a> {
         tie: impl Fn(usize) -> i64,
     ) -> Option<usize> {
         let is_open = |&node: &usize| {
-            let Node { serves, has_room, .. } = self.nodes[node];
-            serves && has_room && !self.groups[group].on.contains(&node)
+            let Node { name, serves, has_room, .. } = self.nodes[node];
+            let Group { on, stalled_on, .. } = &self.groups[group];
+            serves && has_room && !on.contains(&node) && stalled_on.iter().all(|it| it != name)
         };
         let open = (0..self.nodes.len()).filter(is_open);
         let best = open.min_set_by_key(|&it| (self.crowding(group, slot, it), self.nodes[it].load));

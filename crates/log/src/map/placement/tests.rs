@@ -64,12 +64,7 @@ impl World {
 
     fn as_placed(&self) -> Vec<Option<Led>> {
         let led = |Placement { replicas, .. }: &Placement| {
-            Some(Led {
-                leader: replicas[0].clone(),
-                voters: replicas.clone(),
-                bytes: 0,
-                has_other_half: false,
-            })
+            Some(Led { leader: replicas[0].clone(), voters: replicas.clone(), ..Led::default() })
         };
         self.map.partitions.iter().map(led).collect()
     }
@@ -248,7 +243,7 @@ fn a_fourth_log_node_is_a_spare_and_a_log_that_began_with_four_lets_a_lost_one_g
     let map = first(Bootstrap { nodes, zones: Zones::new(), partitions: 1 }).unwrap();
     assert_eq!(map.log.replicas, ["a", "b", "c"]);
 
-    let led = Led { leader: "a".into(), voters: names.to_vec(), bytes: 0, has_other_half: false };
+    let led = Led { leader: "a".into(), voters: names.to_vec(), ..Led::default() };
     let mut log = [Placement::on(names.into())];
     for (lost, left) in [("", &["a", "b", "c", "d"][..]), ("b", &["a", "c", "d"])] {
         let is_lost = &|name: &str| name == lost;
@@ -278,12 +273,8 @@ fn the_log_has_five_members_while_there_are_five_nodes_for_it() {
     for (lost, members) in [("b", "acdef"), ("bc", "adef"), ("bcd", "aef"), ("b", "acdef")] {
         map.nodes.iter_mut().for_each(|(name, node)| node.live = !lost.contains(name));
         for _ in 0..4 {
-            let led = Led {
-                leader: "a".into(),
-                voters: map.log.replicas.clone(),
-                bytes: 0,
-                has_other_half: false,
-            };
+            let led =
+                Led { leader: "a".into(), voters: map.log.replicas.clone(), ..Led::default() };
             let is_lost = &|name: &str| lost.contains(name);
             let facts = Facts {
                 role: Role::Log,
@@ -380,12 +371,8 @@ fn the_log_is_spread_and_has_five_members_only_if_no_zone_then_has_a_majority() 
                 Bootstrap { nodes: nodes.clone(), zones: known_at_first, partitions: 1 };
             let mut log = [first(bootstrap).unwrap().log];
             for _ in 0..5 {
-                let led = Led {
-                    leader: "a1".into(),
-                    voters: log[0].replicas.clone(),
-                    bytes: 0,
-                    has_other_half: false,
-                };
+                let led =
+                    Led { leader: "a1".into(), voters: log[0].replicas.clone(), ..Led::default() };
                 let (is_lost, full, led) = (&|_: &str| false, &BTreeSet::new(), &[Some(&led)]);
                 let facts =
                     Facts { role: Role::Log, nodes, zones, is_lost, full, led, weights: &[] };
@@ -444,4 +431,25 @@ fn a_move_to_a_dead_store_turns_elsewhere_once_that_is_drained() {
         world.step(&led);
         assert_eq!(world.replicas_on(target), 1);
     }
+}
+
+#[test]
+fn a_node_that_takes_nothing_holds_up_no_rebuild() {
+    let mut world = World::new(5, 16);
+    let mut led = world.as_placed();
+    world.add(5);
+    world.step(&led);
+    world.lose(0);
+    for _ in 0..20 {
+        for (placement, led) in world.map.partitions.iter().zip(led.iter_mut().flatten()) {
+            match placement.replicas.contains(&store(5)) {
+                true => led.stalled = vec![store(5)],
+                false => led.voters = placement.replicas.clone(),
+            }
+        }
+        world.step(&led);
+    }
+    let holders = BTreeSet::from_iter(world.map.partitions.iter().flat_map(Placement::holders));
+    assert_eq!(holders.into_iter().cloned().collect_vec(), [1, 2, 3, 4].map(store));
+    assert!(world.map.partitions.iter().all(|it| it.replicas.len() == COPIES && !it.moving));
 }

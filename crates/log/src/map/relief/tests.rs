@@ -6,7 +6,6 @@ use halyard_model::{ClusterMap, Format, Node, Role};
 use super::*;
 use crate::map::dealer::Dealer;
 
-const TICK: Duration = Duration::from_millis(250);
 /// From a swap until the devices have followed it.
 const TICKS_TO_FOLLOW: usize = 3;
 /// And until they have all connected anew, which triples their work.
@@ -19,6 +18,8 @@ const FIXED: f32 = 0.4;
 struct World<const N: usize = WORKERS> {
     speeds: [f32; N],
     backlogs: [Duration; N],
+    /// The part of their work that shows as time busy while they keep up.
+    visible: f32,
     /// What each has owned lately. The newest is last.
     history: Vec<[usize; N]>,
     map: ClusterMap,
@@ -38,9 +39,15 @@ impl<const N: usize> World<N> {
         map.nodes.extend((0..N).map(|nth| (name(nth), Node::new("", [Role::Sync]))));
         let (history, now) = (vec![[4096 / N; N]; TICKS_TO_ARRIVE], Instant::now());
         let backlogs = [Duration::ZERO; N];
-        let mut world = Self { speeds, backlogs, history, map, dealer, relief, now };
+        let mut world = Self { speeds, backlogs, visible: 1.0, history, map, dealer, relief, now };
         world.play(if speeds.iter().all_equal() { 20 } else { 90 });
         world
+    }
+
+    fn change_leader(&mut self) {
+        let briefed = postcard::to_stdvec(&self.relief.pasts()).unwrap();
+        self.relief = Relief::new(postcard::from_bytes(&briefed).unwrap());
+        self.dealer = Dealer::default();
     }
 
     fn deal(&self) -> Arc<Deal> {
@@ -70,11 +77,15 @@ impl<const N: usize> World<N> {
         for nth in 0..N {
             let work = self.backlogs[nth] + TICK.mul_f32(self.demand(nth));
             self.backlogs[nth] = work.saturating_sub(TICK);
-            let (delay, busy) = (self.backlogs[nth], work.div_duration_f32(TICK).min(1.0));
+            let (delay, busy) = (self.backlogs[nth], work.div_duration_f32(TICK));
+            let busy = if delay.is_zero() { busy * self.visible } else { 1.0 };
             self.relief.hear(&name(nth), Strain { delay, busy }, self.now);
             self.dealer.hear(&name(nth), true);
-            let warm = deal.holding(&name(nth)).held();
-            self.dealer.hear_warmth(name(nth), Warmth { warm, is_stopping: false });
+            let holding = deal.holding(&name(nth));
+            if !holding.cold.is_empty() {
+                self.dealer
+                    .hear_warmth(name(nth), Warmth { warm: holding.held(), is_stopping: false });
+            }
         }
         self.dealer.advice = self.relief.advise(&deal, self.now);
         if let Some(holdings) = self.dealer.tick(TICK, &self.map) {
@@ -271,4 +282,30 @@ fn nothing_moves_while_all_workers_load_their_users_after_a_start() {
     (world.dealer, world.relief) = Default::default();
     world.backlogs = [8, 9, 10, 8, 9, 10].map(|ticks| TICK * ticks);
     assert_eq!(swaps(&mut world, 4, |_, _| {}), 0);
+}
+
+#[test]
+fn a_worker_far_behind_is_relieved_although_the_others_are_full_and_have_all_been_late() {
+    let mut world = World::settled([0.72; 12]);
+    world.backlogs = [TICK; 12];
+    world.play(3);
+    world.speeds[0] = 0.35;
+    for _ in 0..40 {
+        world.tick();
+        assert!(world.backlogs.iter().all(|it| *it < 6 * TICK), "{:?}", world.backlogs);
+    }
+}
+
+#[test]
+fn a_worker_that_looks_idle_until_it_is_late_is_refilled_ever_more_seldom_under_any_leader() {
+    let mut world = World { visible: 0.4, ..World::settled([1.0; WORKERS]) };
+    world.speeds[0] = 0.55;
+    let change = |world: &mut World, second: u32| {
+        if second.is_multiple_of(30) {
+            world.change_leader();
+        }
+    };
+    swaps(&mut world, 120, change);
+    let swaps = swaps(&mut world, 240, change);
+    assert!(swaps <= 3000, "{swaps}");
 }

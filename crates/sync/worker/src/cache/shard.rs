@@ -19,6 +19,17 @@ use crate::Wants;
 const LASTING_USERS: usize = 4;
 const LASTING_CENSUSES: u32 = 6;
 
+/// Whether a shard's devices could come to this worker.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Warmth {
+    /// Waiting would bring more of its users here.
+    Cold,
+    /// They would be answered from memory.
+    Warm,
+    /// Some would be loaded from the stores, but there is no room for them, so waiting would not help.
+    Full,
+}
+
 pub struct CachedShard {
     pub(super) users: ByHint<User>,
     /// `None` until one of its users has come here.
@@ -28,8 +39,7 @@ pub struct CachedShard {
     version: u64,
     /// Whom the worker follows from which this one copies the shard.
     pub sources_list: Option<FollowedList>,
-    /// Its devices could come here and be answered from memory.
-    pub is_warm: bool,
+    warmth: Warmth,
     /// The deal gives it another owner.
     pub is_anothers: bool,
     /// For how many censuses it has had many polls here.
@@ -43,10 +53,53 @@ impl CachedShard {
             writers: None,
             version: rand::random::<u64>() >> 1,
             sources_list: None,
-            is_warm: false,
+            warmth: Warmth::Cold,
             is_anothers: false,
             lasted: 0,
         }
+    }
+
+    pub fn warmth(&self) -> Warmth {
+        self.warmth
+    }
+
+    /// Whether it is as ready as it can be. The deal calls that warm.
+    pub fn is_ready(&self) -> bool {
+        self.warmth != Warmth::Cold
+    }
+
+    /// Takes up its place in the deal. Returns whether it is to be copied from its source.
+    pub fn deal(&mut self, is_owned: bool, is_spare: bool, has_source: bool) -> bool {
+        let is_copied = has_source && (is_spare || is_owned && !self.is_ready());
+        self.is_anothers = !is_owned;
+        // A standby's users stay until there is a source again.
+        if !is_copied && !is_spare {
+            // With nobody to copy from, an owner is as warm as any worker could be.
+            self.warmth = if is_owned { Warmth::Warm } else { Warmth::Cold };
+            self.sources_list = None;
+        }
+        is_copied
+    }
+
+    /// Each user whom it lacked has been asked for, unless the room has run out.
+    pub fn note_fill(&mut self, had_room: bool) {
+        self.warmth = match self.sources_list {
+            // The cache has been dropped meanwhile.
+            None => Warmth::Cold,
+            Some(_) if had_room => Warmth::Warm,
+            Some(_) => Warmth::Full,
+        };
+    }
+
+    /// A user of the source's list has been dropped for lack of room.
+    pub fn note_eviction(&mut self) {
+        if self.warmth == Warmth::Warm {
+            self.warmth = Warmth::Full;
+        }
+    }
+
+    pub fn note_all_forgotten(&mut self) {
+        (self.warmth, self.sources_list) = (Warmth::Cold, None);
     }
 
     /// Whether its users are no visitors.
@@ -84,9 +137,9 @@ impl CachedShard {
         self.version += 1;
     }
 
-    /// Whose rooms are followed here, if the shard is warm and the caller lacks that version.
+    /// Whose rooms are followed here, if the shard is ready and the caller lacks that version.
     pub fn list(&self, known: Option<u64>) -> Option<FollowedList> {
-        (self.is_warm && known != Some(self.version)).then(|| {
+        (self.is_ready() && known != Some(self.version)).then(|| {
             let followed = self.users.iter().filter(|user| user.follows_rooms());
             let mut users = Vec::from_iter(followed.map(|user| Hint::of(user.id.as_str())));
             users.sort_unstable();

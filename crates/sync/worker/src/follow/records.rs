@@ -238,7 +238,7 @@ fn forget_users<B>(shared: &Shared<B>) {
         directory.drop_if_deserted(&room, u64::MAX);
     }
     for (_, shard) in directory.shards.iter_mut() {
-        (shard.is_warm, shard.sources_list) = (false, None);
+        shard.note_all_forgotten();
     }
     if !users.is_empty() {
         tracing::info!("other sync nodes have taken over its shards; copying them anew");

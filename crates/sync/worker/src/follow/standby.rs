@@ -19,7 +19,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     Backend, Duties,
-    cache::copies::{Copies, CopyShards},
+    cache::{
+        copies::{Copies, CopyShards},
+        shard::Warmth,
+    },
     shared::Shared,
 };
 
@@ -95,22 +98,19 @@ impl<B: Backend> Standby<B> {
         let (shared, mut copied) = (self.shared.clone(), BTreeMap::<_, Vec<_>>::new());
         let shards = &mut shared.directory.write().shards;
         for shard in (0..Shard::COUNT).map(Shard) {
-            let (is_owned, was_warm) = (owned.contains(shard), shards[shard].is_warm);
-            let is_spare = spare.contains(shard);
-            let source = sources.get(&shard).filter(|_| is_spare || is_owned && !was_warm);
-            match source {
-                Some(source) => copied.entry(&**source).or_default().push(shard),
-                // Its users stay until there is a source again.
-                None if is_spare => {}
-                None => shards[shard].sources_list = None,
+            let (was_ready, source) = (shards[shard].is_ready(), sources.get(&shard));
+            let (is_owned, is_spare) = (owned.contains(shard), spare.contains(shard));
+            let is_copied = shards[shard].deal(is_owned, is_spare, source.is_some());
+            if let Some(source) = source.filter(|_| is_copied) {
+                copied.entry(&**source).or_default().push(shard);
             }
-            if was_warm && !is_owned && !is_spare {
+            if was_ready && !is_owned && !is_spare {
                 shards.close_writers(shard);
             }
-            // With nobody to copy from, an owner is as warm as any worker could be.
-            let is_warm = if is_owned { source.is_none() } else { is_spare && was_warm };
-            (shards[shard].is_warm, shards[shard].is_anothers) = (is_warm, !is_owned);
-            self.report(shard, is_warm);
+            if shards[shard].warmth() == Warmth::Full {
+                self.lacking.set(shard, true);
+            }
+            self.report(shard, shards[shard].is_ready());
         }
         copied
     }
@@ -170,13 +170,12 @@ impl<B: Backend> Standby<B> {
             self.unreviewed.set(shard, false);
             let is_whole = self.wanted(shard, false).is_empty();
             self.lacking.set(shard, !is_whole);
-            let is_warm = {
+            let is_ready = {
                 let cached = &mut self.shared.directory.write().shards[shard];
-                // The list is gone if the cache has been dropped meanwhile.
-                cached.is_warm = (is_whole || users.is_empty()) && cached.sources_list.is_some();
-                cached.is_warm
+                cached.note_fill(is_whole || users.is_empty());
+                cached.is_ready()
             };
-            self.report(shard, is_warm);
+            self.report(shard, is_ready);
         }
         Ok(())
     }

@@ -152,7 +152,12 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
         }
         if !has_request {
             match !has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep {
-                true => user.retire(&shared.directory, Halt::Reload),
+                true => {
+                    user.retire(&shared.directory, Halt::Reload);
+                    if is_listed && is_filling {
+                        shared.directory.write().shards[hint.shard()].note_eviction();
+                    }
+                }
                 false => user.doze(),
             }
         }

@@ -273,7 +273,7 @@ async fn counts_that_the_owner_reads_later_reach_the_standby() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_without_room_says_that_it_is_cold() {
+async fn a_standby_without_room_copies_nobody_and_can_still_take_over() {
     let world = lived_in();
     deal(&world, "owner", "standby", &shards_of(&["ann"]));
     let owner = world.named_worker("owner", Config::new(&SECRET));
@@ -283,7 +283,8 @@ async fn a_standby_without_room_says_that_it_is_cold() {
     config.most_users = 2;
     let standby = world.named_worker("standby", config);
     sleep(ROUND).await;
-    assert!(!world.lock().warm.contains_key("standby"));
+    assert_eq!(world.lock().users_copied, 0);
+    assert_eq!(world.lock().warm["standby"], shards_of(&["ann"]));
     ann.sync(&standby).await;
 }
 

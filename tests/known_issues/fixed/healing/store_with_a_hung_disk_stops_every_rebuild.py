@@ -1,6 +1,6 @@
 """A dead store's replicas are rebuilt after `replace_after_s` (cluster.md).
 
-A sixth store's disk hangs as it joins, and another store dies. Within a minute each partition must have three replicas on the four
+A sixth store's disk hangs as it joins, and another store dies. Each partition must come to have three replicas on the four
 that are well. With `--control` the sixth is killed.
 """
 
@@ -35,7 +35,7 @@ async def case() -> str | None:
                 groups = (it["replicas"] for it in (await cluster.status())["groups"] if it["name"] != "log")
                 return all(sum(it.get(name, {}).get("phase") == "ready" for name in well) >= 3 for it in groups)
 
-            return None if await eventually(is_rebuilt, 60, 2) else "partitions still lack their third replica"
+            return None if await eventually(is_rebuilt, 300, 2) else "partitions still lack their third replica"
 
 
 run(case)

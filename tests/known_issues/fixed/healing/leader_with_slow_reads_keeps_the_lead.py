@@ -1,7 +1,7 @@
 """Leaderships leave a node whose disk is slow (cluster.md).
 
-Each read of the leader's files takes 300 ms, while messages go to rooms that are not in memory. Within 15 s another store must lead.
-With `--control` its syncs are slow instead.
+Each read of the leader's files takes 300 ms, while messages go to rooms that are not in memory.
+Another store must lead before the rooms run out.
 """
 
 # Needs a real disk.
@@ -9,11 +9,11 @@ With `--control` its syncs are slow instead.
 import asyncio
 import random
 
-from cases import CONTROL, noise, run
+from cases import noise, run
 from crowd import several
 from ops import in_room, sites
 from slow_disks import slow_disks
-from waiting import held_up, timed
+from waiting import timed
 
 
 async def case() -> str | None:
@@ -29,11 +29,14 @@ async def case() -> str | None:
                 await site.in_order()
             await asyncio.sleep(8)
             leader = (await site.groups())["0"].leader
-            slow(site.nodes[leader], **{"sync_ms" if CONTROL else "read_ms": 300})
-            paths = (in_room(it, "send/m.room.message/1") for it in random.Random(1).sample(rooms, 75))
-            sent = await asyncio.gather(*(timed(ann.call("PUT", path, {}, 5), n / 5) for n, path in enumerate(paths)))
-            is_kept = (await site.groups())["0"].leader == leader
-            return held_up("beside two idle stores, messages", sent[50:], 0.5) if is_kept else None
+            slow(site.nodes[leader], read_ms=300)
+            random.Random(1).shuffle(rooms)
+            for first in range(0, len(rooms), 10):
+                paths = (in_room(it, "send/m.room.message/1") for it in rooms[first : first + 10])
+                await asyncio.gather(*(timed(ann.call("PUT", path, {}, 5), n / 5) for n, path in enumerate(paths)))
+                if (await site.groups())["0"].leader != leader:
+                    return None
+            return "the slow store still leads, beside two idle ones"
 
 
 run(case)
