@@ -294,7 +294,11 @@ impl Exchange {
                     }
                     Action::Up(id, up) => self.say(id, ups.get(&id), up),
                     Action::Down(id, down) => self.say(id, downs.get(&id), down),
-                    Action::Share(share) => sharing.share(&share),
+                    Action::Share(share) => {
+                        // An ask that has just been said is written first.
+                        tokio::task::yield_now().await;
+                        sharing.share(&share);
+                    }
                     Action::Wants(changes) => {
                         // One that came before this node was a relay opens its line again.
                         for (id, (line, is_told)) in &sharers {

@@ -12,6 +12,7 @@ use crate::{
     judge::Judge,
     network::Time,
     prices::Prices,
+    stages::Stage,
     world::{LOGS, Shape, World},
 };
 
@@ -95,6 +96,15 @@ fn a_stall_of_the_leader_adds_little_to_what_it_must_send() {
     let [calm, stalled] =
         [Faults::None, Faults::StallingLeader].map(|it| play(PEAK, it, even, 4).sent_bytes[&0]);
     assert!(stalled * 10 < calm * 11, "{stalled} bytes against {calm}");
+}
+
+#[test]
+fn a_commit_passes_one_relay_and_waits_neither_for_bodies_nor_for_the_workers_asks() {
+    let stages = play(Shape { relays: 35, workers: 88, ..PEAK }, Faults::None, even, 4).stages;
+    assert!(stages.wait_for(Stage::AtLowerRelay).is_zero(), "{stages}");
+    assert!(stages.wait_for(Stage::AtLog) < 3 * MS, "{stages}");
+    assert!(stages.wait_for(Stage::RoundBegan) < 4 * MS, "{stages}");
+    assert!(stages.total(50) < 46 * MS, "{stages}");
 }
 
 #[test]

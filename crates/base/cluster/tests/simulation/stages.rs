@@ -61,6 +61,12 @@ impl Stages {
         }
     }
 
+    /// On average over all commands, with those that skipped it.
+    pub fn wait_for(&self, stage: Stage) -> Duration {
+        let waits = self.waits.get(&stage).into_iter().flatten();
+        waits.sum::<Duration>() / self.totals.len().max(1) as u32
+    }
+
     /// So many percent of commands took no longer.
     pub fn total(&self, percent: usize) -> Duration {
         let place = self.totals.len().saturating_sub(1) * percent / 100;
