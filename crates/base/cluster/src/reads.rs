@@ -52,9 +52,7 @@ async fn read_reply<Q: Query>(
         let read = || Read { partition, horizon: horizon(), allowance, query: query.clone() };
         let measured = match batched {
             Some(measured) => measured,
-            None if query.is_heavy() => {
-                links.ask_for_heavy_read(partition, query.is_batch(), read()).await?
-            }
+            None if query.is_heavy() => links.ask_replica(partition, read()).await?,
             None => links.read_quickly(partition, read()).await?,
         };
         match measured {
