@@ -60,9 +60,13 @@ local function note_who_is_up(servers)
     up = now_up
     local keys, found, number = {}, 0, 0
     while found < #up do
-        local name = up[place_of(tostring(number))]
-        found, keys[name] = found + (keys[name] and 0 or 1), keys[name] or tostring(number)
+        local key = "#" .. number
+        local name = up[place_of(key)]
+        found, keys[name] = found + (keys[name] and 0 or 1), keys[name] or key
         number = number + 1
+    end
+    for place, name in ipairs(up) do
+        core.set_map(TABLE, keys[name], keys[up[place % #up + 1]])
     end
     for name in pairs(servers) do
         core.set_map(TABLE, "@" .. name, keys[name] or name)

@@ -1,4 +1,4 @@
-"""The shipped proxies in front of two mock sync nodes, whose connections a script can watch, hold and drop.
+"""The shipped proxies in front of mock sync nodes, whose connections a script can watch, hold and drop.
 
 A script's first argument names the proxies from the clients' side on, such as `nginx,haproxy`. The default is `haproxy`.
 """
@@ -108,8 +108,8 @@ class Chain:
 
 
 @asynccontextmanager
-async def chained() -> AsyncIterator[Chain]:
-    chain, nodes = Chain(), {f"sync-{n}": next_address() for n in (1, 2)}
+async def chained(count: int = 2) -> AsyncIterator[Chain]:
+    chain, nodes = Chain(), {f"sync-{n}": next_address() for n in range(1, count + 1)}
     for name, address in nodes.items():
         chain.servers[name] = await asyncio.start_server(partial(chain.serve, name), *address.split(":"))
     with ExitStack() as running:
