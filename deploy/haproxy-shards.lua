@@ -60,7 +60,8 @@ local function note_who_is_up(servers)
     up = now_up
     local keys, found, number = {}, 0, 0
     while found < #up do
-        local key = "#" .. number
+        -- Digits alone would reach some places only after a long search, if 64 workers are up.
+        local key = "#" .. string.char(48 + number % 64) .. number // 64
         local name = up[place_of(key)]
         found, keys[name] = found + (keys[name] and 0 or 1), keys[name] or key
         number = number + 1
