@@ -5,12 +5,14 @@ use std::{
     pin::Pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU32, Ordering::SeqCst},
     },
     task::{Context, Poll, Waker},
     time::Duration,
 };
 
+use halyard_model::{Shard, ShardSet};
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, futures::OwnedNotified},
     time::{Instant, Sleep, sleep, sleep_until},
@@ -22,41 +24,57 @@ const GRID_NS: u64 = 100_000_000;
 /// Several times what a device's move costs its standby.
 const EASING_PER_CONNECTION: Duration = Duration::from_micros(1000);
 const LONGEST_EASING: Duration = Duration::from_secs(6);
+/// Twice the time for which a shard's taker is charged for it.
+const PARTING: Duration = Duration::from_secs(4);
 
-/// Tells connections that the node is stopping. Asking takes no lock.
+/// Tells connections that the node is stopping, or has given their shard away. Asking takes no lock.
 pub struct Drain {
     has_begun: AtomicBool,
-    begun: Arc<Notify>,
     eases_until: OnceLock<Instant>,
-    /// Each alarm holds this until the easing, and `begun` from then on.
-    eased_or_begun: Arc<Notify>,
+    /// The shards that were last given away, and by when their polls are to end.
+    parting: Mutex<Option<(ShardSet, Instant)>>,
+    /// Each alarm holds this, and is woken when any of those changes.
+    changed: Arc<Notify>,
+    changes: AtomicU32,
     grid_start: Instant,
 }
 
 impl Drain {
     pub fn new() -> Self {
-        Self {
-            has_begun: AtomicBool::new(false),
-            begun: Arc::default(),
-            eases_until: OnceLock::new(),
-            eased_or_begun: Arc::default(),
-            grid_start: Instant::now(),
-        }
+        let (has_begun, eases_until, parting, changed, changes) = Default::default();
+        Self { has_begun, eases_until, parting, changed, changes, grid_start: Instant::now() }
+    }
+
+    pub fn connections(&self) -> usize {
+        Arc::strong_count(&self.changed) - 1
     }
 
     /// Ends the parked polls one after another, so that their devices do not reach the standbys as a crowd.
     pub async fn ease(&self) {
-        let connections = Arc::strong_count(&self.eased_or_begun) as u32 - 1;
-        let lasts = LONGEST_EASING.min(EASING_PER_CONNECTION * connections);
+        let lasts = LONGEST_EASING.min(EASING_PER_CONNECTION * self.connections() as u32);
         self.eases_until.get_or_init(|| Instant::now() + lasts);
-        self.eased_or_begun.notify_waiters();
+        self.wake_alarms();
         sleep(lasts).await;
+    }
+
+    /// The same for the polls of these shards that are parked now. Later ones have their whole time.
+    pub fn part_with(&self, shards: ShardSet) {
+        *self.parting.lock() = Some((shards, Instant::now() + PARTING));
+        self.wake_alarms();
     }
 
     pub fn begin(&self) {
         self.has_begun.store(true, SeqCst);
-        self.eased_or_begun.notify_waiters();
-        self.begun.notify_waiters();
+        self.wake_alarms();
+    }
+
+    fn wake_alarms(&self) {
+        self.changes.fetch_add(1, SeqCst);
+        self.changed.notify_waiters();
+    }
+
+    fn parts_by(&self, shard: Shard) -> Option<Instant> {
+        self.parting.lock().as_ref().filter(|(shards, _)| shards.contains(shard)).map(|it| it.1)
     }
 
     pub fn has_begun(&self) -> bool {
@@ -82,15 +100,17 @@ pub struct Alarm {
     armed: Option<(Instant, Waker)>,
     timer: Pin<Box<Sleep>>,
     drained: Pin<Box<OwnedNotified>>,
-    knows_of_easing: bool,
+    /// How many of the drain's changes came before `drained`.
+    changes: u32,
 }
 
 impl Alarm {
     pub fn new(drain: &Drain, wait: Duration) -> Self {
         let due = drain.end_of(wait, Instant::now());
-        let drained = Box::pin(drain.eased_or_begun.clone().notified_owned());
+        let changes = drain.changes.load(SeqCst);
+        let drained = Box::pin(drain.changed.clone().notified_owned());
         let timer = Box::pin(sleep_until(due));
-        Self { due, armed: None, timer, drained, knows_of_easing: false }
+        Self { due, armed: None, timer, drained, changes }
     }
 
     /// Begins the next wait.
@@ -98,20 +118,40 @@ impl Alarm {
         self.due = drain.end_of(wait, now);
     }
 
-    /// For a parked poll, whose wait an [easing](Drain::ease) also ends.
-    pub fn poll_parked(&mut self, cx: &mut Context<'_>, drain: &Drain, now: Instant) -> Poll<()> {
-        if let Some(end) = drain.eases_until.get().filter(|end| now < **end && **end < self.due) {
-            self.due = now + (*end - now).mul_f32(rand::random());
+    /// For a parked poll, whose wait an [easing](Drain::ease) or a [parting](Drain::part_with) also ends.
+    pub fn poll_parked(
+        &mut self,
+        cx: &mut Context<'_>,
+        drain: &Drain,
+        shard: impl FnOnce() -> Shard,
+        now: Instant,
+    ) -> Poll<()> {
+        let parts_by = self.notices_change(drain).then(|| drain.parts_by(shard())).flatten();
+        let end = drain.eases_until.get().copied().or(parts_by);
+        if let Some(end) = end.filter(|end| now < *end && *end < self.due) {
+            self.due = now + (end - now).mul_f32(rand::random());
         }
-        self.poll(cx, drain, now)
+        self.poll_timer(cx, drain, now)
     }
 
     /// `now` must have been read since the wake-up.
     pub fn poll(&mut self, cx: &mut Context<'_>, drain: &Drain, now: Instant) -> Poll<()> {
-        if !self.knows_of_easing && drain.eases_until.get().is_some() {
-            self.drained.set(drain.begun.clone().notified_owned());
-            (self.knows_of_easing, self.armed) = (true, None);
+        self.notices_change(drain);
+        self.poll_timer(cx, drain, now)
+    }
+
+    /// If the drain has changed, this begins to wait for its next change.
+    fn notices_change(&mut self, drain: &Drain) -> bool {
+        let changes = drain.changes.load(SeqCst);
+        let has_changed = std::mem::replace(&mut self.changes, changes) != changes;
+        if has_changed {
+            self.drained.set(drain.changed.clone().notified_owned());
+            self.armed = None;
         }
+        has_changed
+    }
+
+    fn poll_timer(&mut self, cx: &mut Context<'_>, drain: &Drain, now: Instant) -> Poll<()> {
         if self.due <= now || drain.has_begun() {
             return Poll::Ready(());
         }
@@ -146,6 +186,38 @@ mod tests {
         alarm.rung(drain).await;
     }
 
+    async fn parked(alarm: &mut Alarm, drain: &Drain, shard: Shard) {
+        poll_fn(|cx| alarm.poll_parked(cx, drain, || shard, Instant::now())).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_parting_ends_the_parked_polls_of_its_shards_evenly_and_only_once() {
+        let (drain, timeout) = (Arc::new(Drain::new()), Duration::from_secs(30));
+        let poll_twice = |nth: u16| {
+            let (mut alarm, drain) = (Alarm::new(&drain, timeout), drain.clone());
+            tokio::spawn(async move {
+                parked(&mut alarm, &drain, Shard(nth % 3)).await;
+                let ended = Instant::now();
+                alarm.set(&drain, timeout, ended);
+                parked(&mut alarm, &drain, Shard(nth % 3)).await;
+                assert!(ended.elapsed() >= timeout);
+                (nth % 3, (ended - drain.grid_start).as_secs())
+            })
+        };
+        let polls = Vec::from_iter((0..6000).map(poll_twice));
+        for shard in [Shard(0), Shard(1)] {
+            sleep(Duration::from_secs(10)).await;
+            drain.part_with([shard].into_iter().collect());
+        }
+        let mut ended = [[0; 31]; 3];
+        for poll in polls {
+            let (shard, second) = poll.await.unwrap();
+            ended[usize::from(shard)][second as usize] += 1;
+        }
+        let mut parted = ended[0][10..14].iter().chain(&ended[1][20..24]);
+        assert!(parted.all(|it| (350..650).contains(it)) && ended[2][30] == 2000, "{ended:?}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn each_wait_lasts_its_own_time_whatever_was_abandoned_before() {
         let (drain, seconds) = (Drain::new(), Duration::from_secs);
@@ -175,8 +247,10 @@ mod tests {
         let wait = |is_parked| {
             let (mut alarm, drain) = (Alarm::new(&drain, Duration::from_secs(30)), drain.clone());
             tokio::spawn(async move {
-                let poll = if is_parked { Alarm::poll_parked } else { Alarm::poll };
-                poll_fn(|cx| poll(&mut alarm, cx, &drain, Instant::now())).await;
+                match is_parked {
+                    true => parked(&mut alarm, &drain, Shard(0)).await,
+                    false => alarm.rung(&drain).await,
+                }
                 drain.grid_start.elapsed()
             })
         };

@@ -15,6 +15,7 @@ use std::{
 
 use axum::Router;
 use halyard_http::{Ctx, PeerAddress, Shortcuts, Tally};
+use halyard_model::Shard;
 use halyard_worker::{Body, Look};
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -164,7 +165,8 @@ impl Connection {
         let Some(SyncRequest { asked: Ok(asked), poller, .. }) = &mut self.sync else {
             return Look::NeedsAttempt;
         };
-        if self.alarm.poll_parked(cx, &self.server.drain, now).is_ready() {
+        let shard = || Shard::of(&asked.access.user);
+        if self.alarm.poll_parked(cx, &self.server.drain, shard, now).is_ready() {
             poller.end_patience();
         }
         self.server.ctx.worker.look(poller, &asked.access, &asked.params, cx.waker())

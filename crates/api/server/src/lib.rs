@@ -13,6 +13,7 @@ mod door;
 mod head;
 mod holders;
 mod listener;
+mod partings;
 mod pickup;
 mod query;
 mod repeat;

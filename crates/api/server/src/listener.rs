@@ -28,6 +28,7 @@ use crate::{
     connection::{Connection, Server},
     door::{Door, HEALTH_CHECK},
     head,
+    partings::let_devices_follow,
     pickup::Pickup,
     routed,
     rows::Rows,
@@ -98,6 +99,7 @@ pub async fn serve(
     });
     let easing = server.clone();
     server.ctx.cluster.after_handover(async move { easing.drain.ease().await });
+    server.ctx.cluster.network().spawn(let_devices_follow(server.clone()));
     let picking = server.clone();
     let pickups = tokio::spawn(async move {
         let note = |are_far| picking.are_stores_far.store(are_far, Relaxed);
