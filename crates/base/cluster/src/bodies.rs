@@ -14,12 +14,13 @@ use bytes::Bytes;
 use flate2::{Compression, read::DeflateDecoder, write::DeflateEncoder};
 use futures::future::join_all;
 use halyard_model::{Commit, CommitNo, Error, PartitionId, PerPartition, Result};
-use halyard_protocol::{FetchBodies, FetchLargeBody};
+use halyard_protocol::{FetchBodies, FetchLargeBody, FetchLargeBodyPacked};
 use itertools::Itertools;
 use tokio::{task::spawn_blocking, time::sleep};
 
 use crate::{
-    Batcher, calls::FetchPackedBody, heartbeats::Greet, links::Links, route::SILENCE, topology,
+    Batcher, Cluster, calls::FetchPackedBody, heartbeats::Greet, links::Links, route::SILENCE,
+    topology,
 };
 
 const BODIES_PER_FETCH: usize = 256;
@@ -85,15 +86,24 @@ impl Bodies {
         if let Some(packed) = self.links.ask_relay(fetch).await {
             return Ok(packed);
         }
-        let fetch = FetchLargeBody { partition, generation, commit };
-        let body = tokio::select! {
-            body = self.links.ask_replica(partition, fetch) => body?,
+        tokio::select! {
+            packed = self.ask_replica(FetchLargeBody { partition, generation, commit }) => packed,
             // Its readers cannot tell this from a long fetch, and may have a way of their own.
             () = self.until_cut_off_from(partition) => {
-                return Err(Error::unavailable("this relay reaches no replica of the partition"));
+                Err(Error::unavailable("this relay reaches no replica of the partition"))
             }
-        };
-        off_thread(move || pack(&body)).await
+        }
+    }
+
+    async fn ask_replica(&self, fetch: FetchLargeBody) -> Result<Bytes> {
+        let (links, partition) = (&self.links, fetch.partition);
+        let format = links.map.borrow().format();
+        match format >= FetchLargeBodyPacked::SINCE {
+            true => {
+                links.ask_replica(partition, FetchLargeBodyPacked(fetch)).await.map(Bytes::from)
+            }
+            false => Cluster::pack_body(links.ask_replica(partition, fetch).await?).await,
+        }
     }
 
     /// A replica that is only busy still answers pings.
@@ -112,6 +122,13 @@ impl Bodies {
             }
             sleep(SILENCE).await;
         }
+    }
+}
+
+impl Cluster {
+    /// A large body in the form in which it travels to relays and from them.
+    pub async fn pack_body(body: Commit) -> Result<Bytes> {
+        off_thread(move || pack(&body)).await
     }
 }
 

@@ -375,6 +375,20 @@ impl Message for FetchLargeBody {
     type Reply = Result<Commit, Declined>;
 }
 
+/// The same body as relays keep it, compressed. Each top relay asks for it at the same moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FetchLargeBodyPacked(pub FetchLargeBody);
+
+impl FetchLargeBodyPacked {
+    pub const SINCE: Format = Format(8);
+}
+
+impl Message for FetchLargeBodyPacked {
+    const NAME: &'static str = "FetchLargeBodyPacked";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Vec<u8>, Declined>;
+}
+
 /// A value, and the position of the commit that wrote it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct At<T> {

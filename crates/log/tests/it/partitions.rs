@@ -3,9 +3,11 @@
 use std::{future::pending, sync::Arc};
 
 use futures::future::try_join_all;
-use halyard_cluster::{Source, calls::FetchPackedBody};
+use halyard_cluster::{Cluster, Source, calls::FetchPackedBody};
 use halyard_model::{Commit, CommitNo, Error};
-use halyard_protocol::{Declined, FetchBodies, FetchLargeBody, Read, Write, request};
+use halyard_protocol::{
+    Declined, FetchBodies, FetchLargeBody, FetchLargeBodyPacked, Read, Write, request,
+};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -81,8 +83,12 @@ async fn reads_find_the_one_replica_that_is_neither_paused_nor_hung() {
     }
 }
 
+async fn packed() -> Result<Vec<u8>, Declined> {
+    Ok(Cluster::pack_body(Commit::Silent).await.unwrap().into())
+}
+
 #[tokio::test]
-async fn a_large_body_leaves_the_stores_once_for_all_workers() {
+async fn a_large_body_leaves_the_stores_packed_and_once_for_all_workers() {
     const LARGE: CommitNo = CommitNo(2);
     let cluster = start().await;
     let (store, _) = cluster.node("store-1").await;
@@ -93,11 +99,16 @@ async fn a_large_body_leaves_the_stores_once_for_all_workers() {
             .map(|&commit| (commit != LARGE).then_some(Commit::Silent))
             .collect())
     });
-    let fetches = Arc::new(Mutex::new(0));
-    let counted = fetches.clone();
+    let fetches = Arc::new(Mutex::new(Vec::new()));
+    let noted = fetches.clone();
     store.network().on::<FetchLargeBody>(move |fetch| {
-        *counted.lock() += usize::from(fetch.commit == LARGE);
+        noted.lock().extend((fetch.commit == LARGE).then_some("plain"));
         async { Ok(Commit::Silent) }
+    });
+    let noted = fetches.clone();
+    store.network().on(move |FetchLargeBodyPacked(fetch)| {
+        noted.lock().extend((fetch.commit == LARGE).then_some("packed"));
+        packed()
     });
 
     let relay = cluster.node("relay-1").await.0.network().address().to_owned();
@@ -114,14 +125,14 @@ async fn a_large_body_leaves_the_stores_once_for_all_workers() {
         .await;
         assert_eq!(worker.large_body(PARTITION, LARGE).await, Ok(Commit::Silent));
     }
-    assert_eq!(*fetches.lock(), 1);
+    assert_eq!(*fetches.lock(), ["packed"]);
 }
 
 #[tokio::test]
 async fn a_relay_serves_a_large_body_without_a_way_to_the_log() {
     let cluster = start().await;
     for name in STORES {
-        cluster.node(name).await.0.network().on::<FetchLargeBody>(async |_| Ok(Commit::Silent));
+        cluster.node(name).await.0.network().on::<FetchLargeBodyPacked>(|_| packed());
     }
     let (worker, _) = cluster.node("sync-1").await;
     let relay = cluster.node("relay-1").await.0.network().address().to_owned();

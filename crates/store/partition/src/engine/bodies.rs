@@ -2,11 +2,12 @@
 //!
 //! The leader caches each body as it was decided. Other replicas rebuild it from rows, once.
 
-use std::convert::Infallible;
+use std::{convert::Infallible, hash::Hash};
 
 use bytes::Bytes;
+use halyard_cluster::Cluster;
 use halyard_model::{Commit, CommitNo, Error, PartitionId, Result};
-use halyard_protocol::{Declined, FetchBodies, FetchLargeBody};
+use halyard_protocol::{Declined, FetchBodies, FetchLargeBody, FetchLargeBodyPacked};
 use halyard_replica::Generation;
 use itertools::Itertools;
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
@@ -18,7 +19,9 @@ use crate::{
 };
 
 const CACHE_BYTES: u64 = 64 << 20;
+const PACKED_BYTES: u64 = 32 << 20;
 const BODIES_EXPECTED: usize = 16_384;
+const PACKED_EXPECTED: usize = 256;
 const BODY_OVERHEAD_BYTES: u64 = 2048;
 /// A larger body travels in the bulk lane.
 const QUICK_BYTES_MAX: usize = 128 << 10;
@@ -42,27 +45,48 @@ impl Weighter<(PartitionId, CommitNo), Body> for ByBytes {
     }
 }
 
-pub struct BodyCache(Cache<(PartitionId, CommitNo), Body, ByBytes>);
+type PackedKey = (PartitionId, Generation, CommitNo);
+
+impl Weighter<PackedKey, Bytes> for ByBytes {
+    fn weight(&self, _: &PackedKey, packed: &Bytes) -> u64 {
+        packed.len() as u64 + BODY_OVERHEAD_BYTES
+    }
+}
+
+pub struct BodyCache {
+    bodies: Cache<(PartitionId, CommitNo), Body, ByBytes>,
+    /// Large ones that a relay has asked for.
+    packed: Cache<PackedKey, Bytes, ByBytes>,
+}
+
+fn cache<K: Eq + Hash, V: Clone>(expected: usize, bytes: u64) -> Cache<K, V, ByBytes>
+where
+    ByBytes: Weighter<K, V>,
+{
+    // One shard, since a body is cached only if it fits in one.
+    let mut options = OptionsBuilder::new();
+    options.shards(1).estimated_items_capacity(expected).weight_capacity(bytes);
+    let options = options.build().expect("both capacities are given");
+    Cache::with_options(options, ByBytes, DefaultHashBuilder::default(), <_>::default())
+}
 
 impl Default for BodyCache {
     fn default() -> Self {
-        // One shard, since a body is cached only if it fits in one.
-        let mut options = OptionsBuilder::new();
-        options.shards(1).estimated_items_capacity(BODIES_EXPECTED).weight_capacity(CACHE_BYTES);
-        let options = options.build().expect("both capacities are given");
-        Self(Cache::with_options(options, ByBytes, DefaultHashBuilder::default(), <_>::default()))
+        let bodies = cache(BODIES_EXPECTED, CACHE_BYTES);
+        Self { bodies, packed: cache(PACKED_EXPECTED, PACKED_BYTES) }
     }
 }
 
 impl BodyCache {
     /// Only for commits that have been applied: until then, another may yet take the number.
     pub fn insert(&self, partition: PartitionId, commit: CommitNo, body: Body) {
-        self.0.insert((partition, commit), body);
+        self.bodies.insert((partition, commit), body);
     }
 
     /// For a copy that is deleted, since the next may have other commits under the same numbers.
     pub fn forget(&self, partition: PartitionId) {
-        self.0.retain(|(of, _), _| *of != partition);
+        self.bodies.retain(|(of, _), _| *of != partition);
+        self.packed.retain(|(of, ..), _| *of != partition);
     }
 }
 
@@ -73,10 +97,24 @@ pub(super) fn serve(store: &Store) {
         fetch(serving.clone(), partition, generation, commits, QUICK_BYTES_MAX)
     });
     let serving = store.clone();
-    network.on(move |FetchLargeBody { partition, generation, commit }| {
-        let bodies = fetch(serving.clone(), partition, generation, vec![commit], usize::MAX);
-        async { Ok(bodies.await?.pop().flatten().expect("no body exceeds this limit")) }
-    });
+    network.on(move |wanted| fetch_large(serving.clone(), wanted));
+    let serving = store.clone();
+    network.on(move |FetchLargeBodyPacked(wanted)| fetch_packed(serving.clone(), wanted));
+}
+
+async fn fetch_large(store: Store, wanted: FetchLargeBody) -> Result<Commit, Declined> {
+    let FetchLargeBody { partition, generation, commit } = wanted;
+    let mut bodies = fetch(store, partition, generation, vec![commit], usize::MAX).await?;
+    Ok(bodies.pop().flatten().expect("no body exceeds this limit"))
+}
+
+/// All who ask wait for one packing.
+async fn fetch_packed(store: Store, wanted: FetchLargeBody) -> Result<Vec<u8>, Declined> {
+    let generation = store.hosted(wanted.partition)?.group.generation();
+    let key = (wanted.partition, generation, wanted.commit);
+    let body = fetch_large(store.clone(), wanted).await?;
+    let packed = store.0.bodies.packed.get_or_insert_async(&key, Cluster::pack_body(body)).await;
+    packed.map(Vec::from).map_err(Declined::Failed)
 }
 
 /// Gives `None` for each body above `bytes_max`.
@@ -126,7 +164,7 @@ impl Found {
 
 impl Fetch {
     fn find(&self, commit: CommitNo) -> Result<Found, Declined> {
-        if let Some(body) = self.store.0.bodies.0.get(&(self.partition, commit)) {
+        if let Some(body) = self.store.0.bodies.bodies.get(&(self.partition, commit)) {
             return Ok(Found::Ready((body.bytes <= self.bytes_max).then_some(body.commit)));
         }
         // Not `Unavailable`, after which the worker would go on asking.
@@ -150,7 +188,8 @@ impl Fetch {
             let commit = self.store.0.builder.body(&self.rows, commit, &summary);
             Ok::<_, Infallible>(Body { commit, bytes: summary.body_bytes, outgoing: None })
         };
-        let Ok(body) = self.store.0.bodies.0.get_or_insert_with(&(self.partition, commit), rebuild);
+        let Ok(body) =
+            self.store.0.bodies.bodies.get_or_insert_with(&(self.partition, commit), rebuild);
         Some(body.commit)
     }
 }

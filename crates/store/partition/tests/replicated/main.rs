@@ -14,7 +14,7 @@ use std::{
 
 use futures::future::join_all;
 use halyard_budget::{Claim, Class, Principal, Resources, admit};
-use halyard_cluster::Source;
+use halyard_cluster::{Cluster, Source, calls::FetchPackedBody};
 use halyard_model::{AccountChange, Commit, CommitNo, Error};
 use halyard_protocol::Declined;
 use parking_lot::Mutex;
@@ -49,6 +49,11 @@ async fn a_hot_owner_is_decided_in_turn_and_read_as_of_any_position() {
     assert!(counts.into_iter().eq(2..=501));
     assert_eq!(rig.count("hot").await, (501, 0));
     assert_eq!(rig.client.read(&early, Count { counter: counter("hot") }).await, Ok((1, 0)));
+
+    let (partition, commit) = (rig::PARTITION, CommitNo(2));
+    let (era, body) = (early.era(), rig.client.large_body(partition, commit).await.unwrap());
+    let packed = rig.client.packed_body(FetchPackedBody { generation: 0, era, partition, commit });
+    assert_eq!(packed.await, Cluster::pack_body(body).await);
 
     // The first commit is the rig's probe.
     let bodies =
