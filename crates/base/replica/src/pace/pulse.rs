@@ -18,6 +18,9 @@ pub const TICK: Duration = Duration::from_millis(100);
 /// A timer that is later than this has waited for the processor.
 const ON_TIME: Duration = Duration::from_millis(5);
 const TICKS_OF_STARVATION: usize = 30;
+/// A spell is over when the last so many ticks have had less than this part of it. A leader that was
+/// starved with this node has then had several leases in which to speak.
+const SPELL_IS_OVER: (usize, u32) = (10, 10);
 
 pub struct Pulse {
     pub schedule: Arc<Schedule>,
@@ -91,7 +94,8 @@ impl Pulse {
     /// How long its last ticks have waited for the processor, all together. Unlike the node's reading,
     /// this has every stall in it, and at once.
     pub fn starvation(&self) -> Duration {
-        self.ticks.lock().starved.iter().sum()
+        let (starved, (ticks, part)) = (&self.ticks.lock().starved, SPELL_IS_OVER);
+        starved.iter().sum::<Duration>().min(starved.iter().take(ticks).sum::<Duration>() * part)
     }
 
     pub fn load(&self) -> Load {
@@ -117,6 +121,7 @@ mod tests {
             pulse.starvation().as_millis()
         };
         assert_eq!([after(30, 2), after(10, 55), after(30, 2)], [0, 500, 0]);
+        assert_eq!([after(3, 505), after(9, 6), after(1, 6)], [1500, 1509, 100]);
     }
 
     #[tokio::test]
