@@ -4,6 +4,7 @@
 //! standbys, and how many any worker has room for. Apart from that, each worker's [share](speeds) follows
 //! its lasting speed, so that the slowest machine is not full before its spell has begun.
 
+mod homecoming;
 mod speeds;
 
 use std::{
@@ -18,7 +19,10 @@ use halyard_model::{Deal, Holding, Shard};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use self::speeds::{Sample, Speed};
+use self::{
+    homecoming::{AWAY_AFTER, Homecoming},
+    speeds::{Sample, Speed},
+};
 use super::{TICK, dealer::Advice};
 
 /// The balancers must hear of a swap, the devices must follow, and the workers must report again.
@@ -47,6 +51,9 @@ struct Worker {
     /// At the last tick.
     owned: Option<usize>,
     speed: Speed,
+    homecoming: Homecoming,
+    /// By the last reign, for having been slow.
+    was_watched: bool,
 }
 
 /// What a worker's next report will not tell.
@@ -81,10 +88,31 @@ impl Relief {
         let worker = self.workers.entry(name.to_owned()).or_insert_with(|| {
             let Past { worst, memory, limit } = self.inherited.remove(name).unwrap_or_default();
             let reading = Reading { worst, ..Reading::default() };
-            Worker { reading, heard: now, memory, limit, owned: None, speed: Speed::default() }
+            let was_watched = memory.is_watchful();
+            let (speed, homecoming) = Default::default();
+            Worker {
+                reading,
+                heard: now,
+                memory,
+                limit,
+                owned: None,
+                speed,
+                homecoming,
+                was_watched,
+            }
         });
+        let owns_nothing = worker.owned == Some(0);
+        if owns_nothing && now > worker.heard + AWAY_AFTER {
+            worker.homecoming.begin(now);
+        }
+        if owns_nothing && worker.homecoming.is_on(now) {
+            (worker.memory, worker.reading) = Default::default();
+        }
         (worker.reading.delay, worker.reading.busy, worker.heard) = (delay, busy, now);
         worker.memory.update(&mut worker.reading, now);
+        if !owns_nothing && worker.reading.is_slow() && !worker.reading.is_passing {
+            worker.homecoming.end();
+        }
     }
 
     /// Call it on each tick, with the deal as it then is.
@@ -98,18 +126,28 @@ impl Relief {
         let limited = |(name, load): (&'_ String, &Load)| self.workers[name].limit.apply(*load);
         let mut plan = planner.plan(loads.iter().map(|it| (it.0.as_str(), limited(it))), now);
         let swapped = relieve(&mut plan, deal, &loads);
-        let advice = self.workers.iter().map(|(name, Worker { speed, reading, .. })| {
-            let (owned, room) = (deal.holding(name).owned.len(), plan.room(name) as usize);
-            let most_owned = match swapped.get(name.as_str()) {
-                Some(change) => owned.saturating_add_signed(*change),
-                // It may be the standby of a slow worker, and have been passed over.
-                None if !swapped.is_empty() => owned,
-                None => (owned + room).min(Shard::COUNT.into()),
-            };
-            let has_room = plan.has_room(name);
-            let is_idle = has_room && reading.busy_lately < IDLE;
-            (name.clone(), Advice { share: speed.share, most_owned, has_room, is_idle })
-        });
+        let costs = loads.iter().filter(|(name, _)| !self.workers[*name].homecoming.is_on(now));
+        let costs = costs.map(|(_, it)| it.reading.busy_lately / it.units.max(1) as f32);
+        let costs = costs.sorted_by(f32::total_cmp).collect_vec();
+        let usual_cost = costs.get(costs.len() / 2).map(|it| it * PRICE_OF_A_SWAP as f32);
+        let advice =
+            self.workers.iter().map(|(name, Worker { speed, reading, homecoming, limit, .. })| {
+                let (owned, mut room) = (deal.holding(name).owned.len(), plan.room(name) as usize);
+                let coming_home =
+                    loads.get(name).filter(|_| homecoming.is_on(now) && reading.is_well());
+                if let Some((load, cost)) = coming_home.zip(usual_cost) {
+                    room = room.max(homecoming::room(limit.apply(*load).reading, cost));
+                }
+                let most_owned = match swapped.get(name.as_str()) {
+                    Some(change) => owned.saturating_add_signed(*change),
+                    // It may be the standby of a slow worker, and have been passed over.
+                    None if !swapped.is_empty() => owned,
+                    None => (owned + room).min(Shard::COUNT.into()),
+                };
+                let has_room = plan.has_room(name);
+                let is_idle = has_room && reading.busy_lately < IDLE;
+                (name.clone(), Advice { share: speed.share, most_owned, has_room, is_idle })
+            });
         advice.collect()
     }
 
@@ -119,6 +157,10 @@ impl Relief {
         for (name, worker) in &mut self.workers {
             let holding = deal.holding(name);
             let owned = holding.owned.len();
+            // It has been away since before this reign, unless it has given all away for being slow.
+            if worker.owned.is_none() && owned == 0 && !worker.was_watched {
+                worker.homecoming.begin(now);
+            }
             // A new leader goes on from the shares that the last one has dealt.
             if worker.owned.is_none() && owned > 0 && holding.cold.is_empty() {
                 let most = deal
