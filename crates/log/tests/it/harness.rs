@@ -14,7 +14,7 @@ use halyard_cluster::{
 };
 use halyard_log::Bootstrap;
 use halyard_model::{CommitNo, CommitRecord, Error, Node, PartitionId, Record, Result, Role};
-use halyard_replica::{Disk, DiskConfig, Host, ListPartitions};
+use halyard_replica::{Disk, DiskConfig, Host, ListPartitions, Phase};
 use halyard_wire::Network;
 use tempfile::TempDir;
 use tokio::{
@@ -101,8 +101,10 @@ impl TestCluster {
             let serving = Box::pin(network.serve(socket.listen(1024).unwrap()));
             tokio::spawn(select(serving, refusing).map(drop));
             let name = disk.node.clone();
+            let mut founder = None;
             if node.roles.contains(&Role::Log) {
                 let host = Host::new(Disk::open(disk).unwrap(), network.clone());
+                founder = bootstrap.nodes.contains_key(&name).then(|| host.clone());
                 halyard_log::start(&host, &network, bootstrap, Duration::from_secs(15))
                     .await
                     .unwrap();
@@ -113,6 +115,12 @@ impl TestCluster {
                 let feed = Feed::start(cluster.clone()).await;
                 if cluster.node().roles.contains(&Role::Relay) {
                     halyard_relay::start(&cluster, &feed);
+                }
+                // Until it votes, the log cannot do without another node.
+                let is_ready =
+                    |host: &Host| host.statuses().iter().all(|it| it.phase == Phase::Ready);
+                while !founder.as_ref().is_none_or(is_ready) {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
                 }
                 announce.send_replace(Some((cluster, feed)));
             });
