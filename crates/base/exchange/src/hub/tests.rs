@@ -1,9 +1,9 @@
-use halyard_model::{ClusterMap, Epoch, Frontier, Position};
+use halyard_model::{ClusterMap, Epoch, Frontier, Position, ReignKind};
 
 use super::*;
 use crate::{Mark, Partitions};
 
-/// Whether a hub follows a log that has gone back from position 9 to 5.
+/// Whether a hub follows a log that had position 9, and has begun a new reign at 5.
 fn follows_a_loss(duty: Duty) -> bool {
     let now = Instant::now();
     let mut hub = Hub::new(duty, Arc::new(Schedule::new(Duration::ZERO, now)), now);
@@ -15,8 +15,10 @@ fn follows_a_loss(duty: Duty) -> bool {
     let log = |at| Frontier { position: Position(at), ..Frontier::new(Epoch(1), map.clone()) };
     let answer = Answer::new(FIRST_TRIP, Some(Mark::from(&log(9))), Ok(Partitions::new()));
     hub.receive_down(line, answer.into(), tail, now);
-    for at in [9, 5] {
-        let feed = Some(Stretch::Restart(Vec::new(), Arc::new(log(at))));
+    let mut rolled_back = log(4);
+    rolled_back.advance(&Record::Reign(ReignKind::Ordinary.number(u32::MAX)));
+    for frontier in [log(9), rolled_back] {
+        let feed = Some(Stretch::Restart(Vec::new(), Arc::new(frontier)));
         hub.receive_down(line, Down { feed, ..Down::default() }, tail, now);
     }
     assert_eq!(tail.frontier.position, Position(if tail.is_ahead_of_log { 9 } else { 5 }));
