@@ -14,15 +14,17 @@ import tomllib
 from argparse import Namespace
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 from statistics import mean
+from threading import Timer
 from typing import Any
 
 import uneven
 from layout import NODE_ROLES, SIMULATOR, Layout, Machine
-from node import PID_FILE
+from node import PID_FILE, leads_log
 from play import SUMMARY
-from uneven import MEASURED_S, Spell
+from uneven import LOG_LEADER, MEASURED_S, Spell
 
 STEP_S = 0.001
 STALL_EVERY_S = 0.05
@@ -79,7 +81,7 @@ class SmallMachine:
     def __init__(self, node: Machine, speed: float, spells: list[Spell], folder: Path) -> None:
         self.node, self.speed = node, speed
         self.allowance = math.inf  # In cores.
-        self._spells = [it for it in spells if it.node == node.name]
+        self.spells = [it for it in spells if it.node == node.name]
         self._folder, self._dice = folder, random.Random(node.name)
         self._process: Process | None = None
         self._used_s: dict[int, float] = {}  # By the second of the run.
@@ -111,7 +113,7 @@ class SmallMachine:
 
     def _must_wait(self, used_s: float, at_s: float, step_s: float, savings_s: float) -> bool:
         if at_s >= self._next_stall:
-            loss = sum(it.loss for it in self._spells if it.from_s <= at_s < it.to_s)
+            loss = sum(it.loss for it in self.spells if it.from_s <= at_s < it.to_s)
             round_s = STALL_EVERY_S * self._dice.uniform(0.5, 1.5)
             self._stalled_until, self._next_stall = at_s + round_s * loss, at_s + round_s
         is_stalled = at_s < self._stalled_until
@@ -152,6 +154,12 @@ class Governor:
             if not is_playing():
                 return
             time.sleep(0.2)
+        for place, spell in enumerate(self._spells):
+            if spell.node == LOG_LEADER:
+                # In a thread, since nodes that the governor has stopped could not answer it.
+                aiming = Timer(start + spell.from_s - 1 - time.monotonic(), self._aim, [place])
+                aiming.daemon = True
+                aiming.start()
         os.sched_setaffinity(0, self._layout.with_role(SIMULATOR)[-1].cores)
         with suppress(PermissionError):  # Its steps are short, and must be on time.
             os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
@@ -161,6 +169,14 @@ class Governor:
             os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
             for machine in self._machines.values():
                 machine.release()
+
+    def _aim(self, place: int) -> None:
+        """Gives a spell to the node that leads the log."""
+        for machine in self._with_role("log"):
+            if leads_log(self._layout, machine.node):
+                self._spells[place] = replace(self._spells[place], node=machine.node.name)
+                machine.spells.append(self._spells[place])
+                return
 
     def _start(self) -> float | None:
         with suppress(OSError, ValueError):
@@ -220,7 +236,8 @@ class Governor:
         return "\n".join(lines) + "\n"
 
     def _describe(self, spell: Spell, report: dict[str, Any]) -> str:
-        machine = self._machines[spell.node]
+        if not (machine := self._machines.get(spell.node)):
+            return f"NO NODE LED THE LOG AT {spell.from_s:.0f} S, SO THAT SPELL WAS NOT PLAYED"
         used = machine.cores(spell.from_s, spell.to_s) / (machine.allowance * (1 - spell.loss))
         seconds = {int(at): it for at, it in report.get("by_second", {}).items()}
         means_ms = [

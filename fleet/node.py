@@ -36,6 +36,10 @@ def get(layout: Layout, machine: Machine, path: str) -> str | None:
         return None
 
 
+def leads_log(layout: Layout, machine: Machine) -> bool:
+    return "halyard_log_leader 1" in (get(layout, machine, "/metrics") or "").splitlines()
+
+
 class Node:
     def __init__(self, layout: Layout, machine: Machine, command: list[Path | str], data: Path):
         self.log, self.data = data / "node.log", data / "live"
@@ -113,6 +117,6 @@ class Node:
 
     def _is_victim(self, role: str, share: float) -> bool:
         if role == "log" and self._machine.has("log") and not share:
-            return "halyard_log_leader 1" in (self.get("/metrics") or "").splitlines()
+            return leads_log(self._layout, self._machine)
         nodes = self._layout.with_role(role)
         return role == "all" or self._machine in nodes[: max(math.ceil(len(nodes) * share), 1)]

@@ -10,6 +10,8 @@ from statistics import NormalDist
 from layout import NODE_ROLES, SIMULATOR, FleetError, Layout
 
 # What small rented machines were seen to do.
+# A spell for the node that leads the log as the spell begins.
+LOG_LEADER = "log-leader"
 SPELL_S = (5, 40)
 SPELL_LOSS = (0.2, 0.55)
 # The quickest of 120 was three times as quick as the slowest.
@@ -67,7 +69,7 @@ def check(args: Namespace, layout: Layout) -> None:
     starts = [it.from_s for it in args.spell] + [args.spells] * (args.spells is not None)
     if any(args.uneven is None or start < args.uneven for start in starts):
         raise FleetError("spells need an --uneven that is no later than they are")
-    if unknown := {it.node for it in args.spell} - {it.name for it in nodes}:
+    if unknown := {it.node for it in args.spell} - {it.name for it in nodes} - {LOG_LEADER}:
         raise FleetError(f"no node is named {min(unknown)}")
     if args.uneven is None:
         return
