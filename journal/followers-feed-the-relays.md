@@ -21,6 +21,17 @@ The figures are **modelled**, from one seed, with 60 relays and an eighth of Ter
 
 So this buys the tail with 6 ms of the median. The further hop is about 2 of them, and the rest are commands that miss the leader's slot.
 
+On real nodes, in one run each of a twelfth of Tern with 15 relays on a shared machine, all these changes together had this effect. The peak's p50 was 39 ms before and 35 after.
+
+| | Cores | MB/s sent | Packets a second |
+|---|---|---|---|
+| The leader, before | 0.155 | 1.83 | 929 |
+| The leader, after | 0.106 | 0.42 | 419 |
+| A follower, before | 0.04 | 0.002 | 64 |
+| A follower, after | 0.08 | 0.69 | 414 |
+
+So the log's three nodes together take 0.27 cores where they took 0.23.
+
 ## The options
 
 | Option | Verdict |
@@ -67,3 +78,11 @@ In the model, a stall of the slow leader for 1 s, and a handover every 1.5 s, mo
 
 Each answer carries its partitions' rows, and a row lists every commit whose position the partition has yet to record. After a stall, each of the waiting asks got a copy of the whole backlog, which grows with the square of the stall.
 From format 8, answers that share a packet have each row once. In the model, a stall of 1 s added 27% to the bytes that the leader sent its readers in a run of four seconds, and now adds 5%. It shortened no write at that length.
+
+## What still grows with the nodes
+
+These are read from the code, and not measured.
+
+- Relays pass on each worker's report of its warm shards by itself, up to four a second while the deal changes. With 285 workers that is as many calls as the leader has other packets, just after a restart or a lost zone. They could be merged as heartbeats are.
+- Each stores' relay costs the leader a packet each way on every beat, and each top relay up to ten heartbeats a second.
+- Each change of the map rewrites the whole map on every log node, up to four times a second.
