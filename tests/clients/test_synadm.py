@@ -77,9 +77,8 @@ def test_accounts_are_made_changed_and_found(synadm: Synadm, home: Halyard, admi
 
     user = User(home, ids[0], None)
     old, new = log_in_again(user), log_in_again(user)
-    with pytest.raises(KeyError, match="last_seen_ts"):
-        synadm("user", "prune-devices", user.id)
     devices = f"v2/users/{escaped(user.id)}/devices"
+    synadm("-o", "human", "user", "prune-devices", user.id)
     assert synadm("raw", devices)["total"] == 2
     synadm("raw", "-m", "delete", f"{devices}/{old['device_id']}")
     assert refusal(User(home, user.id, old["access_token"])) == "M_UNKNOWN_TOKEN"

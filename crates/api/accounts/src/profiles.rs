@@ -17,6 +17,7 @@ use ruma::{
         },
         federation::query::get_profile_information as query_profile,
     },
+    profile::ProfileFieldValue,
     serde::JsonObject,
 };
 use tokio::time::timeout;
@@ -128,7 +129,8 @@ async fn set_other_field(
         return Err(Error::invalid_param(message).into());
     }
     let missing = || Error::refused(400, "M_MISSING_PARAM", format!("The body has no `{name}`"));
-    let value = Json::of(request.json::<JsonObject>()?.get(&name).ok_or_else(missing)?);
+    let value = request.json::<JsonObject>()?.remove(&name).ok_or_else(missing)?;
+    let value = Json::of(&ProfileFieldValue::new(&name, value).map_err(Error::bad_json)?.value());
     write_other_field(&ctx, SetProfileField { user, name, value: Some(value) }).await?;
     Ok(JsonReply(JsonObject::new()))
 }
