@@ -1,6 +1,6 @@
 //! A healthy user's catch-up, beside a crowd of others that are stuck or heavy.
 
-use std::{pin::pin, time::Duration};
+use std::{cell::Cell, pin::pin, time::Duration};
 
 use futures::future::join_all;
 use halyard_budget::{Principal, Resources, answer_for};
@@ -15,7 +15,7 @@ const READ: Duration = Duration::from_millis(20);
 /// How long the client's sync takes, if it comes once `crowd` has gathered.
 async fn wait_beside(crowd: impl Future, client: &Client, worker: &Worker<World>) -> Duration {
     let sync = async {
-        sleep(Duration::from_millis(1500)).await;
+        sleep(Duration::from_millis(700)).await;
         let began = Instant::now();
         client.ask(worker).await.unwrap();
         began.elapsed()
@@ -52,30 +52,31 @@ async fn first_syncs_that_need_a_dead_partition_hold_up_no_other() {
 
 #[tokio::test(start_paused = true)]
 async fn resyncs_that_their_clients_do_not_read_hold_up_no_other_user() {
-    for users in [1, 40] {
+    for users in [1, 20] {
         let (world, resources) = (World::new(), Resources::default());
         let (ann, worker) = (with_room(&world, "ann"), world.worker());
-        let long = "x".repeat(60_000);
+        let long = "x".repeat(150_000);
         let greedy = Vec::from_iter((0..users).map(|n| {
             let name = format!("u{n}");
-            world.send(&name, [member(&name, "join")]);
-            world.send(&name, (0..10).map(|_| message(&name, &long)));
+            world.send("r", [member(&name, "join")]);
             let mut client = Client::new(&world, &name);
             client.params.since = Some("s1_1_1_1_1_1_1_1_1".into());
             (name, client)
         }));
+        world.send("r", (0..10).map(|_| message("u0", &long)));
+        let answered = Cell::new(0);
         let unread = async |(name, client): &(String, Client)| {
             let answer = async {
                 answer_for(Principal::named(user(name).as_str()));
-                // This much is free.
-                _ = halyard_budget::charge(1 << 20).await;
-                _ = client.ask(&worker).await;
+                client.ask(&worker).await.unwrap();
+                answered.update(|it| it + 1);
                 std::future::pending::<()>().await
             };
             resources.on_a_tab(answer).await
         };
-        let crowd = pin!(join_all(greedy.iter().cycle().take(800).map(unread)));
+        let crowd = pin!(join_all(greedy.iter().cycle().take(400).map(unread)));
         assert!(wait_beside(crowd, &ann, &worker).await < READ, "beside {users}");
+        assert_eq!(answered.get(), 4 * users, "the rest wait for their users' memory");
     }
 }
 
@@ -83,13 +84,17 @@ async fn resyncs_that_their_clients_do_not_read_hold_up_no_other_user() {
 async fn one_users_many_reads_hold_up_no_other_users() {
     let world = World::new();
     let ann = with_room(&world, "ann");
-    (0..400).for_each(|n| world.send(&format!("r{n}"), [member("mal", "join")]));
+    // Each sync has rooms of its own, so that they share no reads.
+    let rooms = Vec::from_iter((0..2000).map(|n| format!("r{n}")));
+    rooms.iter().for_each(|name| world.send(name, [member("mal", "join")]));
     let (mal, worker) = (Client::new(&world, "mal"), world.worker());
-    let unshared =
-        |limit: usize| mal.clone().filtered(json!({"room": {"timeline": {"limit": limit}}}));
-    let resyncs = Vec::from_iter((1..=64).map(unshared));
+    let only = |names: &[String]| {
+        let ids = Vec::from_iter(names.iter().map(|name| room(name)));
+        mal.clone().filtered(json!({"room": {"rooms": ids}}))
+    };
+    let resyncs = Vec::from_iter(rooms.chunks(250).map(only));
     world.lock().delays_ms = vec![READ.as_millis() as u64; 100_000];
     let crowd = join_all(resyncs.iter().map(|client| client.ask(&worker)));
     let waited = wait_beside(crowd, &ann, &worker).await;
-    assert!(waited < 15 * READ, "{waited:?}");
+    assert!(waited < 7 * READ, "{waited:?}");
 }
