@@ -274,25 +274,10 @@ impl Links {
         id: PartitionId,
         message: impl Repeatable<T>,
     ) -> Result<T> {
-        self.ask_for_heavy_read(id, false, message).await
-    }
-
-    /// Loads of many users have most rows in common. So all nodes send theirs to the preferred replica, which
-    /// alone caches those rows, unless there are too few partitions to keep every store busy that way.
-    pub async fn ask_for_heavy_read<T: Send + 'static>(
-        &self,
-        id: PartitionId,
-        is_load: bool,
-        message: impl Repeatable<T>,
-    ) -> Result<T> {
         let candidates = || {
             let map = self.map.borrow();
             let Some(placement) = placement(&map, id) else { return self.candidates(Vec::new()) };
-            let stores = || map.nodes.values().filter(|node| node.serves(Role::Store)).count();
-            let mut nodes = match is_load && map.partitions.len() >= stores() {
-                true => topology::leader_candidates(&map, placement),
-                false => topology::read_candidates(&map, placement, &self.name),
-            };
+            let mut nodes = topology::read_candidates(&map, placement, &self.name);
             // A preferred leader that does not lead has given way, and is probably slow.
             let preferred = placement.replicas.first().and_then(|name| map.nodes.get(name));
             let leader = self.routes(id).leader.last_to_answer();
