@@ -1,3 +1,5 @@
+mod together;
+
 use std::sync::Arc;
 
 use halyard_cluster::warmth::Warmth;
