@@ -6,7 +6,7 @@ We played two minutes of spells with 100,000 devices on 16 cores of a shared mac
 | Seen in that run | Cause |
 |---|---|
 | Leads changed hands 22 times, 17 of them among three stores. One had three leads, and a write took 58 s | A store that is 80% busy reads as 25 to 55%. Nothing remembered that a second lead had been too much |
-| A worker that lost half of its machine was 1 s late with 319 of its 334 shards, and 3 s late five seconds later | By reading: no shard leaves while most workers have lately been late, and none goes to a worker that would be over 95% busy while its devices connect |
+| A worker that lost half of its machine was 1 s late with 319 of its 334 shards, and 3 s late five seconds later | No shard leaves while most workers have lately been late. A later trace showed that: all twelve were resting, and one kept all its shards until it was 3.8 s late, while four others were on time |
 | The slowest workers shed and regained shards all run | A rest doubles only for a relapse within 10 s, and shards take longer than that to return |
 
 ## What was built
@@ -24,7 +24,7 @@ The limit travels as the reading's time busy over some seconds, which only taker
 
 ## What each gains, in the model
 
-`relief/tests/together.rs` plays gates, handovers, dealing and relays together in paused time, under a steady load. One machine of each role has 45 to 70% of the usual speed, and the log's leader changes
+`relief/tests/together.rs` plays admission, handovers, dealing and relays together in paused time, under a steady load. One machine of each role has 45 to 70% of the usual speed, and the log's leader changes
 every 30 s. These are the moves of minutes three to six, for four seeds in which readings show only 40% of the work, as under an allowance of CPU.
 
 | | Shards | Leads |
@@ -36,6 +36,19 @@ every 30 s. These are the moves of minutes three to six, for four seeds in which
 
 † With the first limit, below. Where readings show all the work, at most 326 shards and no lead moved, with or without the rules. The bands changed the readers' moves in one seed, from 5 to none,
 and the rule for a worker far behind changed nothing under a steady load.
+
+## Measured
+
+These are single runs of one binary, with the limit, the bands and the rule for a worker far behind on or off. Each had the same allowances, 100,000 devices and two minutes of spells, on 16 cores of a machine that was
+building at a load of 100 to 600. **The host's noise is as large as the difference,** as the CPU of a response shows, and **no run kept Prompt.**
+
+| Rules | Prompt broke | p99 with spells, s | Slowest write with spells, s | Handovers | µs for a response |
+|---|---|---|---|---|---|
+| On | 31 | 0.9 | 4.4 | 10 | 64 |
+| Off | 400 | 29 | 79 | 16 | 88 |
+| On, with 149 late polls before any machine was held back | 1,166 | 25 | 59 | 15 | 98 |
+
+With the rules, each worker in a spell of over 5 s began to shed within 7 s. Without them, two never did, and the other two took 16 and 20 s.
 
 ## What failed
 
@@ -51,3 +64,5 @@ They are soft state, and decide only where work is done. A restart of a store fo
 
 - Where no placement fits, as when the slowest of three stores cannot carry one lead and the others not two, the lead now stays on a late store for longer. Passing it round pooled their time, at the price of a handover every three seconds.
 - A worker that is very late still gives away more than it must, since a queue does not show by how much it is over.
+- In the best run, a worker that had lost half of its machine was still 2 s late when it owned no shard. With none it used 63% of what it had left, so we infer that following the feed for the shards that it holds leaves too
+  little for its devices' last answers. Such a worker would have to stop being a standby too.

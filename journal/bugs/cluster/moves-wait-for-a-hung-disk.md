@@ -21,6 +21,7 @@ so other groups avoid only the first node that a group has named.
 ## Cost
 
 The report needs format 8. A store that stays hung is tried again every two minutes, and holds some of the places for moves for 20 s.
+A replica that had reached it before the hang stays there until the operator drains or stops that store.
 
 ## Test
 
