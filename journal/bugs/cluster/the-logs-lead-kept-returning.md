@@ -25,8 +25,9 @@ These are single runs of lived-in Tern, on a machine that builds and another run
 | Before | 2, and one more at the start | 236 | |
 | After | 1 | 1,352 | The stores were full, and a partition's lead moved three times |
 | After, again | 1 | 2,605 | The worst came 20 s after the move. Even the simulators took 40% more CPU from before the spell on, so the allowances were too small |
+| After, with 15 relays, and twice the room for all but the log | 1 | 549 | The move took 3 s, with means of 100 ms. The worst three seconds came as every node's disk was slow. The relays left the slow node, and the means were then under 50 |
 
-So they show the moves, and **do not show a p99 of 200 ms**. We infer that the shared machine spoilt the last two.
+So they show the moves, and **do not show a p99 of 200 ms**. We infer that the shared machine spoilt the last three.
 
 A zone that had held the leader once [stalled the cluster for 0.5 s on its return](../../a-returning-worker-copies-again.md), and the lead's return was a suspect. But the earlier build had a slowest delivery of 717 ms on a return in which the lead stayed, while the returning workers had delays of up to 142 ms.
 Two paused zones' returns with this build had 322 and 537 ms, and a p99 under 100. That stall remains untraced.
