@@ -3,6 +3,8 @@
 //! Most takedowns are one command. Those that take several steps are in the public modules, which need only
 //! a handle on the cluster. `halyard admin` and `api`, which is Synapse's admin API, both call them.
 
+#![recursion_limit = "256"]
+
 mod api;
 pub mod destinations;
 pub mod export;
