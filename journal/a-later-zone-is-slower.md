@@ -34,6 +34,9 @@ The play was a twelfth of lived-in Tern, with two zones paused in turn, each for
 | A worker with over 1,000 connections ends the parked polls of shards that it has given away, over 4 s, unless it is late | So the quiet devices follow. It costs one empty answer for each, which their timeout would have cost later |
 | The simulator connects from odd ports too | Its own search is no part of what it measures. A real balancer with as many connections to one node needs a wider range of ports |
 
+**None of the three has been timed.** The first is shown on a model around the real dealer, and the second on paused time. The busy machine also made the workers look fuller than they were, and so slowed the
+return that we saw. On a quiet one, the old rule would take about 25 s (reckoned).
+
 ## What was tried and left out
 
 Our guess was that the order of a worker's work was wrong, so one run had three more changes together, behind a switch of the same binary, and at the same time as the run above.
