@@ -75,7 +75,8 @@ mod tests {
             map.raise_format(Format(7));
             map.nodes.extend((0..12).map(|nth| (name(nth), Node::new("", [Role::Sync]))));
             let mut world = Self { map, dealer, relief, now: Instant::now() };
-            world.play(20, Some(Duration::ZERO));
+            // Their first start counts as a return.
+            world.play(70, Some(Duration::ZERO));
             world
         }
 
