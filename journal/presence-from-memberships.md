@@ -68,7 +68,7 @@ calculation that takes 20 s for 50,000 users, and four minutes for all of Tern's
 |---|---|
 | Forks | Rolls follow the same deltas as sync, and a deleted key is a leave |
 | Readers | The user's memberships and the rooms' commits are the worker's own. An answer uses the rolls of exactly its position |
-| Removal | A deactivated user leaves their rooms, and their message goes with the last roll that lists them. A device that was away while a room was purged is not told of its members, since nothing names them any more |
+| Removal | A deactivated user leaves their rooms, and their message goes with the last roll that lists them. A purge keeps the room's past members, so they are called offline too |
 | Credentials | As before: a logout ends the poll |
 | Retries | A repeated token gives the same difference again |
 | Failures | Rolls are filed under serials that end when the worker misses a record or the log loses one. A room that cannot be read holds up a device's other rooms for 5 s. They then go on, with the mark's position held back and a debt |

@@ -15,10 +15,11 @@ token moved on whether or not it had been given them.
 ## Fix
 
 The token says at which position of the log the device's picture is true, and whether it is owed a whole one. It moves on only with the answer
-that pays. Any node can work out the difference, also with presence off. This also ends two smaller faults: a former member could learn who had
-an entry in the table, and a remote user who left stayed listed for up to 35 minutes. [The design](../../presence-from-memberships.md) has more.
+that pays. Any node can work out the difference, also with presence off. This also ends three smaller faults: a former member could learn who had
+an entry in the table, could be told nothing after a purge, and a remote user who left stayed listed for up to 35 minutes.
+[The design](../../presence-from-memberships.md) has more.
 
 ## Test
 
 The model in `crates/sync/presence/src/tests/model.rs`, and in `tests/known_issues/fixed/presence` the scripts about a leaver, a week of
-sleep, ignoring, 300 members and turning presence off.
+sleep, ignoring, 300 members, a purge and turning presence off.

@@ -43,7 +43,7 @@ pub fn read<B: Backend>(
 }
 
 impl<B: Backend> Shared<B> {
-    /// Nobody, if the room was too large to carry presence or has been purged. `counts` are those of its joined and
+    /// Nobody, if the room was too large to carry presence or the store refuses. `counts` are those of its joined and
     /// invited members, if known.
     pub async fn joined_if_few(
         &self,
