@@ -85,7 +85,7 @@ impl Keeper {
                 match self.swap(&parent, &mut edge).await {
                     Some(Progress::Level) => {
                         // A page in each tick. If that fails, both begin anew.
-                        audit = edge.take_audit().or(audit);
+                        audit = presence.audit_for(&mut edge).or(audit);
                         let progress = match &mut audit {
                             Some(audit) => self.call(&parent, audit).await,
                             None => Some(Progress::Level),

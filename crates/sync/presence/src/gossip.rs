@@ -4,7 +4,7 @@
 //! parent only goes back a little in time, and nobody has to lead.
 //!
 //! That is enough after one failure. After several, each of the two may have missed older changes. So they also
-//! [go through](Edge::take_audit) their whole tables once, at leisure.
+//! [go through](Presence::audit_for) their whole tables once, at leisure.
 //!
 //! That needs both to have the same history. A worker that has just started has none, and copies that of
 //! the first *elder* that it meets. Only when all have started together does one begin an empty table.
@@ -22,6 +22,8 @@ use crate::{
 
 /// Far longer than a change needs to the top of the tree, also round a parent that has just died.
 pub const SLACK: Micros = 5 * SECOND;
+/// After so long without a call, either worker may have forgotten a change that the other lacks.
+const AUDITED_AFTER: Micros = 600 * SECOND;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ask {
@@ -73,15 +75,8 @@ pub struct Edge {
     sent: Cursor,
     /// How far the call that is under way sends, and whether that is all.
     sending: (Cursor, bool),
-    is_audited: bool,
-}
-
-impl Edge {
-    /// Once for each worker with which this has come level: a second edge to it, from the beginning of time.
-    pub fn take_audit(&mut self) -> Option<Self> {
-        let is_due = !std::mem::replace(&mut self.is_audited, true);
-        is_due.then(|| Self { peer: self.peer, ..Self::default() })
-    }
+    /// When an audit was last asked for.
+    level_at: Option<Micros>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -127,6 +122,14 @@ impl Presence {
     /// For the worker that has no parent.
     pub fn note_on_top(&self) {
         self.change(|table| table.complete = table.stamp);
+    }
+
+    /// For each time that an edge has come level. If it is new or has long been idle, returns a second edge to the
+    /// same worker, from the beginning of time.
+    pub fn audit_for(&self, edge: &mut Edge) -> Option<Edge> {
+        let now = self.clock.now();
+        let is_due = edge.level_at.replace(now).is_none_or(|last| last + AUDITED_AFTER < now);
+        is_due.then(|| Edge { peer: edge.peer, ..Edge::default() })
     }
 
     /// `address` is this worker's own.
@@ -229,8 +232,7 @@ fn begin_anew(table: &mut Table, edge: &mut Edge, other: Greeting, address: &str
     let is_copy = meet(table, other, address.into());
     let from = Cursor::at(if is_copy { 0 } else { table.complete.saturating_sub(SLACK) });
     let peer = Some((other.process, other.born));
-    *edge =
-        Edge { peer, is_copy, read: from, sent: from, sending: (from, false), is_audited: false };
+    *edge = Edge { peer, is_copy, read: from, sent: from, sending: (from, false), level_at: None };
     let is_alike = other.born.is_some() && other.born == usable(table);
     if is_copy || is_alike { Progress::Behind } else { Progress::Refused }
 }

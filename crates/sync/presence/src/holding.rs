@@ -222,8 +222,9 @@ impl Presence {
             });
         }
         let (own, period) = (self.worker, self.period_of(&local.user));
-        if claim.hold.worker() != Some(own) {
-            inner.review.forget_circle();
+        match claim.hold.worker() == Some(own) {
+            true => inner.review.check_message(&claim.status.message),
+            false => inner.review.forget_circle(),
         }
         inner.review.note_turn(is_shown, (hold == Hold::By(own)).then_some(period), workers);
     }

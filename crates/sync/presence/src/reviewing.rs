@@ -78,6 +78,11 @@ impl Review {
         self.circle = None;
     }
 
+    /// For the holder, with the table's copy. Another worker's write may have put an older one back.
+    pub fn check_message(&mut self, message: &Option<Arc<str>>) {
+        self.is_owed |= self.last.as_ref().is_some_and(|(_, last)| last.message != *message);
+    }
+
     /// For each look at the user. `held_in` is their period, if this worker has a device that holds them.
     pub fn note_turn(&mut self, is_shown: bool, held_in: Option<u64>, workers: &Workers) {
         let is_federated = self.circle.as_ref().is_none_or(|(_, is_federated)| *is_federated);

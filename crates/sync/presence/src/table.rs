@@ -27,6 +27,8 @@ const MOST_WEIGHT: usize = 24_000_000;
 const USER_WEIGHT: usize = 8;
 pub const OFFLINE_KEPT: Micros = 7 * 24 * 3600 * SECOND;
 const OFFLINE_KEPT_IF_CROWDED: Micros = 3600 * SECOND;
+/// An old change that has only just come is kept for other workers to fetch.
+const PASSED_ON_WITHIN: Micros = 60 * SECOND;
 /// One page is merged under one lock, which devices' answers wait for.
 const PAGE_BYTES: usize = 64 << 10;
 
@@ -225,7 +227,7 @@ impl Table {
         if is_shown {
             entry.shown_at = came.stamp;
             if let Some(member) = self.members.get(hint, &entry.user).cloned() {
-                if member.disagrees_with(&entry.claim.status.message) {
+                if member.is_doubted_by(&entry.claim.status) {
                     self.members.doubt(&member);
                 }
                 self.tell_viewers(&member, came.stamp);
@@ -265,7 +267,9 @@ impl Table {
 
     pub fn is_forgettable(&self, entry: &Entry, now: Micros) -> bool {
         let kept = if self.is_crowded() { OFFLINE_KEPT_IF_CROWDED } else { OFFLINE_KEPT };
-        entry.claim.status.state == State::Offline && entry.claim.version.0 + kept < now
+        entry.claim.status.state == State::Offline
+            && entry.claim.version.0 + kept < now
+            && entry.stamp() + PASSED_ON_WITHIN < now
     }
 
     /// Each worker forgets by itself.

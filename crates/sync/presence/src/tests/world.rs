@@ -102,6 +102,7 @@ pub struct World {
     pub announced: Vec<Announcement>,
     pub bytes: usize,
     pub roll_reads: usize,
+    pub message_reads: usize,
 }
 
 /// One user's, at one worker.
@@ -177,6 +178,7 @@ impl World {
             announced,
             bytes,
             roll_reads,
+            message_reads: 0,
         };
         world.nodes = (0..workers).map(|nth| world.new_node(nth)).collect();
         world
@@ -310,7 +312,7 @@ impl World {
             let progress =
                 std::iter::repeat_with(|| call(&mut edge.1)).find(|it| *it != Progress::Behind);
             if progress == Some(Progress::Level) {
-                *audit = edge.1.take_audit().or(audit.take());
+                *audit = presence.audit_for(&mut edge.1).or(audit.take());
                 audit.take_if(|audit| call(audit) != Progress::Behind);
             }
         } else {
@@ -353,6 +355,7 @@ impl World {
         self.nodes[own].woken = woken.iter().map(|local| local.user.clone()).collect();
         for doubt in presence.next_doubts(usize::MAX) {
             let user = &doubt.member.user;
+            self.message_reads += 1;
             if self.unreadable.contains(user.as_str()) {
                 presence.miss_message(&doubt);
                 presence.doubt_again(doubt);
