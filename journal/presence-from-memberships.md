@@ -38,6 +38,10 @@ It needs no new query. So it works before the finalize, and on the stores of the
 
 The record names the account data's type beside the user, as it does a bridge. Older nodes take that for a user whom they do not have.
 
+At first every member's row was read. While 50,000 devices made their first syncs on cold nodes, that was 11,700 reads a second, and users were
+loaded at half the rate that they were without presence. So the first read is now spared for a user who has a holder, which keeps the table's copy
+true, and is made when they go offline. The gain has been counted in a test, and not timed. One query for many users would be the next step.
+
 ## A token that cannot be continued
 
 A mark of another table, of before the oldest user who was forgotten, or of another ignore list or filter, records a *debt*. It is paid with the
@@ -61,6 +65,30 @@ believes that of any time. So, by reading, a top that resumes from a pause never
 Keeping that time honest would need reigns, and a digest of the table would need a new message. Exchanging whole tables before any news would stall
 a parent that has just gained twenty children. So each new pair resumes as before, and also goes through both tables once, at 64 KiB in each tick. By
 calculation that takes 20 s for 50,000 users, and four minutes for all of Tern's.
+
+With that, two of 120 further seeds still differed. They fit a node that is paused for longer than entries are kept, and resumes an old edge. An
+edge that has been idle for ten minutes is now gone through again, and both pass.
+
+## Measured
+
+A twelfth of `tern-presence.toml` and of `tern-lived-in.toml` on one world, with one binary at optimization level 1, from before reads were spared.
+Each figure is a single run on a machine that was full of builds.
+
+| Cores in all; on workers; on simulators | Off | On |
+|---|---|---|
+| First pair: 0.3 of the peak for 20 s | 4.39; 1.98; 1.23 | 4.89; 2.42; 1.34 |
+| Then half the peak for 30 s | 3.98; 2.15; 1.55 | 4.86; 2.80; 1.71 |
+| Second pair: half the peak for 20 s | 3.79; 2.03; 1.53 | 4.43; 2.44; 1.70 |
+| Then for 25 s more | 4.20; 2.10; 1.54 | 4.71; 2.54; 1.65 |
+| Then the peak for 30 s | 4.47; 2.57; 2.25 | 5.58; 3.32; 2.60 |
+
+That is 11 to 25% more. The stores, which do next to nothing for presence by then, took 2 to 21% more, so part of it is the machine. But workers took a
+fifth more or above in every phase, and the tenth is not shown. No profile was taken. A change was shown within 3.1 to 4.0 s at p99. At the peak the
+slowest took 6.4 s, and the judge's rule on promptness broke six times. The run without presence had a delivery of 3.7 s too, but kept that rule.
+
+The first design's plays each had 37 users who were shown offline, which was never traced. These two had 41 and 70. A probe that logged each
+departure of a user who was not offline had just 41 and 70 lines. So they are users who ceased to share a room, as the workload's forks make them, and
+the answers are right.
 
 ## What it meets
 

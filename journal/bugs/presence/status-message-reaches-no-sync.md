@@ -14,7 +14,7 @@ Syncs showed the table's copy, which only the node that took the `PUT` brought u
 ## Fix
 
 A node that shows a user reads the account's row itself. The commit that writes the row says so in its record, and each such node then reads it
-again. So does a node that has missed records. That costs one batched read for each member whom a node begins to show.
+again. So does a node that has missed records. That costs one batched read for each absent member whom a node begins to show.
 
 ## Test
 
