@@ -23,7 +23,7 @@ A write is checked twice. Before the gate it is refused if anybody's would be, w
 
 ## Measured
 
-All are single runs of a twelfth of lived-in Tern on 16 cores, from builds at optimization level 2, **on a machine with a load average of 100 to 230**. In the restarts and overloads the simulators were 1.3 to 3.3 s late at p99,
+All are single runs of a twelfth of lived-in Tern on 16 cores, from builds at optimization level 2 unless marked, **on a machine with a load average of 100 to 230**. In the restarts and overloads the simulators were 1.3 to 4.2 s late at p99,
 and that is part of every time below.
 
 | A restart of everything, with 30 rooms each | All poll again, s | Slowest write, s | Late polls | Refusals' p99 in the phase; afterwards, s |
@@ -34,11 +34,25 @@ and that is part of every time below.
 The stores were full with loads in both, so admission does not shorten the restart, and the floor did not lengthen it. The limit stayed at its floor for 39 s, and then took 17 s to pass the peak's rate.
 This rig showed no late poll before either, so only machines can show whether the flood is gone.
 
+With a zone killed, and then another paused, no limit began on any worker. That run, like the restart, was of the first version, which had other thresholds for stores.
+
+**The goals for an overload are not shown.** The simulators' six cores were full in each run, so we cannot tell whose the late polls and slow refusals were. The loads and builds differ too, so the rows do not compare.
+
+| Build | Times the peak, for so long | Goodput, writes a second | Refusals' p99; the simulators late at p99, s | Late polls | Slowest write, s |
+|---|---|---|---|---|---|
+| Before | 12, for 40 s | 4,486 | 5.8; 3.3 | 43 | 202, and 48,345 were given up |
+| The first version | 7.5, for 25 s | 2,916 | 3.6; 3.1 | 35 | 105 |
+| As built, at level 1 | 6, for 20 s | 3,749 | 8.4; 4.2 | 101 | 76 |
+
+The stores were the limit. In the last run the limit began only after some 15 s, since a full store's delay swings between 30 and 190 ms, and the room must be spent for 3 s without a break. From then on the store that we read refused about 150 commands a second,
+where it had refused up to 560. Letting a store call itself full while its queue refuses writes is the next thing to try, with a lost zone as the check.
+
 ## Wrong guesses
 
 - The first version counted every write that it let in. With the stores as the limit, a worker took 1,000 a second while the whole cluster carried 2,900, so the limit began four times too high and did nothing. It now leaves out what a partition refuses.
 - We first let a tenth of the stores spend the room, like a tenth of the workers. But a message reaches only one partition, so that would refuse the other nine tenths' writes for nothing. It takes half.
 - Refused clients were first told to return at up to 400 a second for each worker. A restart then had 4,800 refusals a second, which is twice the peak's requests. It is now 150.
+- We took the stores' busy share for zero in many samples, and began to look for a fault in the meter. A sample holds only the values that have changed, and it had stayed at one.
 
 ## One rule for backlogs
 

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use halyard_budget::{Backlog, LONGEST_BURST};
+use halyard_budget::{Backlog, LONGEST_BURST, Throughput};
 use tokio::time::Instant;
 
 /// A line is full when its first command has waited for [too long](Backlog), and so many are waiting.
@@ -20,19 +20,27 @@ pub struct Line<T> {
     backlog: Backlog,
     /// For each command, going by the last that had many before it.
     pace: Duration,
+    /// Once it has been long: the last few turns, of which one slow command does not count, and when the last began.
+    turns: Option<Box<(Throughput, Instant)>>,
 }
 
 struct Waiter<T> {
     command: T,
     came: Instant,
     found_waiting: usize,
+    may_be_refused: bool,
     /// Only for one that joined a long line. A few may wait behind a slow command for as long as it takes.
     deadline: Option<Instant>,
 }
 
 impl<T> Default for Line<T> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), backlog: Backlog::default(), pace: Duration::ZERO }
+        Self {
+            waiting: VecDeque::new(),
+            backlog: Backlog::default(),
+            pace: Duration::ZERO,
+            turns: None,
+        }
     }
 }
 
@@ -50,6 +58,7 @@ impl<T> Line<T> {
         let (is_overload, found_waiting) = (self.is_overloaded(now), self.waiting.len());
         let time = self.backlog.longest_wait(now);
         let least = if is_overload { FEW_WAITING } else { USUALLY_WAITING };
+        let may_be_refused = deadline.is_some();
         let deadline = deadline.filter(|_| found_waiting >= least);
         // Commands come in batches, and all of one may find the first of the line still young.
         let is_too_long = || {
@@ -60,7 +69,13 @@ impl<T> Line<T> {
             self.backlog.note_refusal(now);
             return Err(command);
         }
-        self.waiting.push_back(Waiter { command, came: now, found_waiting, deadline });
+        self.waiting.push_back(Waiter {
+            command,
+            came: now,
+            found_waiting,
+            may_be_refused,
+            deadline,
+        });
         Ok(())
     }
 
@@ -68,7 +83,7 @@ impl<T> Line<T> {
     pub fn pop(&mut self, now: Instant, mut refuse: impl FnMut(T)) -> Option<T> {
         self.shorten(now, &mut refuse);
         loop {
-            let Waiter { command, came, found_waiting, deadline } = self.waiting.pop_front()?;
+            let Waiter { command, came, found_waiting, deadline, .. } = self.waiting.pop_front()?;
             if self.is_empty() || deadline.is_none_or(|deadline| now < deadline) {
                 if found_waiting >= FEW_WAITING / 2 {
                     self.pace = (now - came) / found_waiting as u32;
@@ -83,10 +98,19 @@ impl<T> Line<T> {
     /// A flood's first commands came before anything was known, and passed for a burst. Once the line
     /// refuses newcomers, so it does those of them whose turn is too far off.
     fn shorten(&mut self, now: Instant, refuse: &mut impl FnMut(T)) {
-        while self.is_overloaded(now) && self.waiting.len() > FEW_WAITING {
-            let turn = now + self.pace * self.waiting.len() as u32;
-            let is_too_late =
-                |last: &mut Waiter<T>| last.deadline.is_some() && turn > last.came + LONGEST_BURST;
+        if self.waiting.len() <= FEW_WAITING {
+            self.turns = None;
+            return;
+        }
+        let (turns, began) =
+            &mut **self.turns.get_or_insert_with(|| Box::new((Throughput::default(), now)));
+        turns.note(1, now - std::mem::replace(began, now));
+        while self.backlog.is_overloaded(now) && self.waiting.len() > FEW_WAITING {
+            let ahead = turns.time_for(self.waiting.len() as f64);
+            let is_long = ahead > self.backlog.longest_wait(now);
+            let is_too_late = |last: &mut Waiter<T>| {
+                is_long && last.may_be_refused && now + ahead > last.came + LONGEST_BURST
+            };
             let Some(last) = self.waiting.pop_back_if(is_too_late) else { return };
             refuse(last.command);
         }
@@ -154,6 +178,20 @@ mod tests {
         let all = play(30, |ms, _| if ms == 0 { 2000 } else { usize::from(ms % 5 == 0) });
         assert_eq!(all.served.len(), 3000);
         assert!(slowest(&all.served, 0) < 3500 && slowest(&all.refused, 0) < 1500);
+    }
+
+    #[test]
+    fn a_short_line_that_refuses_is_cut_if_its_commands_are_slow_but_not_after_one_that_was() {
+        for (later_ms, is_cut) in [(200, true), (1, false)] {
+            let (start, mut line, mut refused) = (Instant::now(), Line::default(), 0);
+            let at = |ms| start + Duration::from_millis(ms);
+            (0..64).for_each(|_| line.push(start, (), Some(start + LONGEST_WAIT)).unwrap());
+            line.pop(start, |()| refused += 1);
+            let pushed = [(); 2].map(|()| line.push(at(4000), (), Some(at(9000))).is_ok());
+            assert_eq!(pushed, [true, false]);
+            (0..64).for_each(|nth| _ = line.pop(at(4000 + later_ms * nth), |()| refused += 1));
+            assert_eq!(refused > 0, is_cut, "{refused}");
+        }
     }
 
     #[test]
