@@ -2,14 +2,15 @@
 //!
 //! Naming each room would take 200 KB for a large account. But every read is as of a position, so
 //! any worker can redraw the set of rooms that a list held earlier from just two numbers.
-//! Forgetting is always safe: the room is then sent from an older position, or whole.
+//! Forgetting is always safe: the room is then sent from an older position, or whole, with all that has
+//! changed since the connection [began](Connection::began).
 
 use halyard_model::{Error, Position, Result};
 use ruma::RoomId;
 use serde::{Deserialize, Serialize};
 
 use super::{Labels, ListRequest, Request, Subscription};
-use crate::{Few, Settings, SyncToken, Tokens, synapse_ordering, token::Extension};
+use crate::{Few, Settings, Since, SyncToken, Tokens, synapse_ordering, token::Extension};
 
 const MOST_WINDOWS: usize = 4;
 
@@ -27,6 +28,9 @@ pub struct Connection {
     lists: Box<[ListState]>,
     /// Sorted. Each of these rooms has been sent up to the token's position.
     subscriptions: Box<[Mark]>,
+    /// The position of its first answer. Release 0.6.0 passes over it, and writes none.
+    #[serde(skip)]
+    began: Option<Position>,
 }
 
 /// A short hash of a subscription.
@@ -96,9 +100,10 @@ impl Connection {
         token: &SyncToken,
         request: &Request,
         lists: &[ListState],
+        began: Position,
     ) {
         let fields =
-            (request.connection, request.shape, request.account_data, lists, &request.marks);
+            (request.connection, request.shape, request.account_data, lists, &request.marks, began);
         let encoded = postcard::to_extend(&fields, Extension::new());
         tokens.write_extended(out, token, encoded.expect("a connection has an encoding"));
     }
@@ -111,10 +116,21 @@ impl Connection {
                 synapse_ordering(pos).filter(|_| pos.contains('/')).ok_or_else(unreadable)?;
             return Ok((SyncToken::of_synapse(ordering), Self::default()));
         };
-        let connection: Self = postcard::from_bytes(&rest).map_err(|_| unreadable())?;
+        let (mut connection, rest) =
+            postcard::take_from_bytes::<Self>(&rest).map_err(|_| unreadable())?;
+        connection.began = postcard::from_bytes(rest).ok();
         match connection.id == request.connection {
             true => Ok((token, connection)),
             false => Err(unknown_pos("The pos is that of another conn_id")),
+        }
+    }
+
+    /// From when on it may have been sent any room, given its last answer and the one at `upto`.
+    pub fn began(&self, since: Since, upto: Position) -> Position {
+        match since {
+            Since::Nothing => upto,
+            Since::Position(_) => self.began.unwrap_or_default(),
+            Since::LostEpoch => Position(0),
         }
     }
 

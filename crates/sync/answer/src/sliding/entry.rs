@@ -48,6 +48,8 @@ pub struct Occasion<'a> {
     pub question: &'a Question<'a>,
     /// With the position of the last write of those settings.
     pub settings_change: (Position, SettingsChange),
+    /// The connection may hold any room as of any answer from this one on.
+    pub began: Position,
 }
 
 impl Entry {
@@ -237,10 +239,10 @@ impl Occasion<'_> {
         mut all: Vec<Receipt>,
     ) -> Result<Vec<Receipt>> {
         let last = self.question;
-        let held = [claims.held(), claims.last_held(), last.since.position()];
-        let changed = match held.into_iter().flatten().min() {
-            Some(after) => room.receipts(after, last.upto).await?,
-            None => Vec::new(),
+        let stayed = claims.held().filter(|at| last.viewer(room).has_stayed_since(*at));
+        let changed = match stayed.unwrap_or(self.began) {
+            after if after < last.upto => room.receipts(after, last.upto).await?,
+            _ => Vec::new(),
         };
         let shown = timeline.events.iter().map(|placed| &placed.shown.event.id);
         let shown = HashSet::<_>::from_iter(shown);

@@ -27,6 +27,8 @@ pub struct Answer<'a> {
     pub tokens: &'a Tokens,
     pub frontier: &'a Frontier,
     pub token: SyncToken,
+    /// See [`Connection::began`].
+    pub began: halyard_model::Position,
     pub key_counts: &'a KeyCounts,
     /// Its account data is that of rooms too, sorted by room.
     pub update: Update<'a>,
@@ -62,7 +64,7 @@ impl Answer<'_> {
                 }
             });
             out.field("pos").quoted(|out| {
-                Connection::write(out, self.tokens, &self.token, self.request, lists)
+                Connection::write(out, self.tokens, &self.token, self.request, lists, self.began)
             });
             mark_reset(out, self.question);
             out.field("rooms").object(|out| {

@@ -203,6 +203,7 @@ impl<B: Backend> Poll<'_, B> {
             tokens: self.shared.tokens(),
             frontier,
             token: own.next_token(frontier, own.cursor_after(&outset.messages), shown),
+            began: sliding.connection.began(own.since, frontier.position),
             key_counts: &own.key_counts.value,
             update: Update::of(outset.messages),
             entries: Vec::new(),

@@ -164,6 +164,27 @@ async fn a_room_comes_into_scope_with_the_users_receipts_and_those_on_its_timeli
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_room_that_was_left_returns_with_the_receipts_that_moved_meanwhile() {
+    let (world, mut ann) = with_rooms(1);
+    let worker = world.worker();
+    ann.sync(&worker, &room_list(0)).await;
+    world.send("0", [member("ann", "leave")]);
+    let receipt = Receipt {
+        user: user("bob"),
+        event: "$old".try_into().unwrap(),
+        private: false,
+        thread: None,
+        ts: 1,
+    };
+    world.commit("0", Change::default(), |commit| commit.receipts.push(receipt));
+    ann.sync(&worker, &room_list(0)).await;
+    world.send("0", [member("ann", "join")]);
+    let response = ann.sync(&worker, &room_list(0)).await;
+    let receipts = &response["extensions"]["receipts"]["rooms"][room("0").as_str()];
+    assert_eq!(receipts["content"], json!({"$old": {"m.read": {"@bob:here": {"ts": 1}}}}));
+}
+
+#[tokio::test(start_paused = true)]
 async fn key_changes_are_told_between_two_pos() {
     let (world, mut ann) = with_rooms(1);
     let (worker, body) = (world.worker(), encryption_only(&Value::Null));

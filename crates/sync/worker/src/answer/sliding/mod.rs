@@ -178,8 +178,9 @@ impl<B: Backend> Poll<'_, B> {
 
         let (device, filter) = (self.access.life.of(&own.device), Filter::default());
         let question = &own.question(user, &device, frontier, &typing, &filter, rooms.len());
+        let began = connection.began(since, upto);
         let (rooms, entries) =
-            Occasion { dialect, question, settings_change }.work_out(&rooms).await?;
+            Occasion { dialect, question, settings_change, began }.work_out(&rooms).await?;
         if !placing.relabelled.is_empty()
             || (dialect.is_stable() && entries.iter().any(|it| it.is_whole))
         {
@@ -219,6 +220,7 @@ impl<B: Backend> Poll<'_, B> {
             tokens: shared.tokens(),
             frontier,
             token: own.next_token(frontier, cursor, shown),
+            began,
             key_counts: &own.key_counts.value,
             update,
             entries,
