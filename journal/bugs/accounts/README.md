@@ -99,3 +99,8 @@
 | [An address that 0.6.0 had stored was no longer found](a-stored-address-was-no-longer-found.md) | Model-run test of the fixes to access | Fixed |
 | [An admin could join the sender of notices to any room](an-admin-joined-the-server-to-a-room.md) | Model-run test of the fixes to access | Fixed |
 | [The finalize missed an address after a restore](the-finalize-missed-an-address.md) | Model-run test of the fixes to access | Fixed |
+| [A missing profile field was called no JSON](a-missing-profile-field-was-called-no-json.md) | Model-run test of outside programs | Fixed |
+| [A reset mail was lost or repeated](a-reset-mail-was-lost-or-repeated.md) | Model-run tests of accounts and of outside programs | Fixed |
+| [A shut room ended a user's notices](a-shut-room-ended-a-users-notices.md) | Model-run tests of users' reports and of the fixes to access | Fixed |
+| [An invite outlived a deactivation](an-invite-outlived-a-deactivation.md) | Model-run test of accounts | Fixed |
+| [`whois` and the admin's list of devices were incomplete](whois-and-last-seen-were-incomplete.md) | Model-run test of accounts | Fixed |

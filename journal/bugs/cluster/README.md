@@ -67,3 +67,15 @@
 | [HAProxy 2.6 passed no close on, so an abandoned write won](haproxy-2-6-passed-no-close-on.md) | Model-run test of recorded requests | Fixed |
 | [HAProxy cut requests that a stopping node would finish, and did not repeat some writes](haproxy-cut-or-dropped-what-it-could-finish.md) | Model-run tests of clients and of outside programs | Fixed |
 | [nginx repeated writes](nginx-repeated-writes.md) | Model-run test of clients behind the shipped proxies | Fixed |
+| [A dead partition's devices held up everybody's messages](a-dead-partitions-devices-held-up-messages.md) | Model-run test of standbys | Fixed |
+| [A merge's body left the stores uncompressed, once for each top relay](a-merge-left-the-stores-uncompressed.md) | A profile | Fixed |
+| [Each new leader of the log began the wait for a dead sync node again](a-new-leader-began-every-wait-again.md) | Model-run review of the design | Fixed |
+| [A starved spell that was over slowed a failover](a-past-spell-slowed-a-failover.md) | Reading | Fixed |
+| [An admitted burst moved work](an-admitted-burst-moved-work.md) | A model's review of the design | Fixed |
+| [A removed node was back in the map when a paused relay woke](an-old-heartbeat-brought-a-removed-node-back.md) | Model-run test of storage | Fixed |
+| [Past 100,000 users a sync node gave no shard away](full-sync-nodes-gave-no-shard-away.md) | Model-run review of the design | Fixed |
+| [A new store with a hung disk stopped every rebuild, and its own drain](moves-wait-for-a-hung-disk.md) | Model-run test of storage | Fixed |
+| [A packet dropped the bodies beyond its first megabyte](packets-dropped-bodies.md) | A model's reading of the code after the run on 1,000 machines | Fixed |
+| [Each record reached the log more than twice](records-reached-the-log-several-times.md) | A model's reading of the code after the run on 1,000 machines | Fixed |
+| [A leader whose disk read slowly kept the lead](slow-reads-keep-the-lead.md) | Model-run test of storage | Fixed |
+| [The log's lead kept returning to a full node](the-logs-lead-kept-returning.md) | Run on 1,000 machines | Fixed |

@@ -88,3 +88,8 @@
 | [The members at a `prev_batch` were missing after a gap](members-were-missing-at-a-gap.md) | Model-run test of late history | Fixed |
 | [A room at the greatest depth replayed its history](the-greatest-depth-replayed-history.md) | Model-run test of late history | Fixed |
 | [A purge without a cutoff still destroyed a newer message](an-old-floor-took-a-newer-message.md) | Model-run test of the fixes to forks | Fixed |
+| [A damaged search index gave short answers](a-damaged-index-gave-short-answers.md) | Model-run test of search and presence | Fixed |
+| [A jump to a date went astray](a-jump-to-a-date-went-astray.md) | Model-run tests of late history and of users' reports | Fixed |
+| [A search waited for what it did not need](a-search-waited-for-what-it-did-not-need.md) | Model-run test of search and presence | Fixed |
+| [Search missed common emoji, and words beside a sign](search-missed-emoji-and-marked-words.md) | Model-run tests of outside programs and of users' reports | Fixed |
+| [Messages that 0.6.0 had stored stayed open to former members](the-last-release-had-opened-later-messages.md) | Model-run test of late history | Fixed |

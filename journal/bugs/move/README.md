@@ -27,3 +27,4 @@
 | [A registration token that Synapse refused came along](a-refused-registration-token-came-along.md) | Model-run test of outside programs | Fixed |
 | [After a restore in a move, a logout at Synapse was never brought](a-restore-hid-a-later-logout.md) | Model-run test of the operator's tools | Fixed |
 | [A move brought what Matrix Authentication Service had ended](the-service-had-ended-what-came-along.md) | Model-run test of outside programs | Fixed |
+| [A last pass missed a Synapse behind a pooler](a-last-pass-missed-a-young-pooler.md) | Model-run test of the fixes to moves | Fixed |

@@ -29,3 +29,4 @@
 | [A long number stopped every sync node](a-long-number-stops-every-sync-node.md) | Model-run test of odd and oversized input | Fixed |
 | [A waiting push had a redacted name](a-waiting-push-has-a-redacted-name.md) | Model-run test of bridges and pushes | Fixed |
 | [An old outage gave a new push up](an-old-outage-gives-a-push-up.md) | Model-run test of weeks of running | Fixed |
+| [A silenced event counted as unread](a-silenced-event-counted-as-unread.md) | Model-run test of connectors | Fixed |

@@ -59,3 +59,5 @@
 | [A standby's copy forgot an acknowledgement](a-copy-forgot-an-acknowledgement.md) | Model-run test of standbys | Fixed |
 | [Tags and an ignore list were multiplied](account-data-is-multiplied.md) | Model-run test of the fixes for stored JSON | Fixed |
 | [One user's presence delayed everyone](large-presence-data-delays-everyone.md) | Model-run test of odd and oversized input | Fixed |
+| [A returning room kept an old receipt](a-returning-room-kept-an-old-receipt.md) | Model-run test of clients | Fixed |
+| [Sliding lists were miscounted, misordered and late](sliding-lists-were-miscounted-and-misordered.md) | Model-run test of clients | Fixed |
