@@ -14,12 +14,14 @@ A link's confirmation is kept on a shelf that follows from its `sid`, and so on 
 
 The `sid` is the first of a series whose shelf is on the address's own partition. Putting the address into the `sid` would have changed the form of links.
 
-A list that cannot read its kicks and bans sends none. Its `pos` already says that the count is in doubt, and the next answer that can read them sends all that the range reaches.
+**The list is still open.** We let a list that could not read its kicks and bans send none, and took the bit of its `pos` that doubts the count for the debt. A second model, reading that, saw two ways to lose the debt:
+a changed ignore list flips the same bit, and a narrower next range leaves the wider window counted as told. A kick would then never be sent, which is worse than a 503, so we undid it without playing either.
+The `pos` needs a field of its own for how far back kicks have been told.
 
 ## Cost
 
-A request for a mail hashes once for each partition, on average. After a split, a repeat of it may get another `sid` and mail. A kick that was told before such an outage is told again after it.
+A request for a mail hashes once for each partition, on average. After a split, a repeat of it may get another `sid` and mail.
 
 ## Test
 
-`fixed/accounts/mailed_link_needs_an_unrelated_partition.py`, and `a_kick_on_a_partition_that_is_down_holds_up_no_list_and_is_counted_later` in `crates/sync/worker/tests/sync/sliding_stable.rs`.
+`fixed/accounts/mailed_link_needs_an_unrelated_partition.py`, and `a_kick_on_a_partition_that_is_down_holds_up_no_list_and_is_counted_later` in `crates/sync/worker/tests/sync/sliding_stable.rs`, which expects the 503.

@@ -209,12 +209,17 @@ impl<'a, B: Backend> Survey<'a, B> {
                 Some(widest) => Some(widest.cutoff),
                 None => ranking.keep_most_active(&mut unplaced, list.size).await?,
             };
-            if let Some((cutoff, removals)) = cutoff.zip(removals) {
-                // An answer that could not read them has told none.
-                let were_unread = state.must_recount && !self.settings_change.ignored;
-                let told = state.windows.last().filter(|_| !were_unread);
-                let is_due = |place: &usize| self.newly_reaches(told, cutoff, &rooms[*place]);
-                departed.extend(removals.iter().copied().filter(is_due));
+            if let Some(cutoff) = cutoff {
+                let is_due = |place: &usize| self.newly_reaches(state, cutoff, &rooms[*place]);
+                match removals {
+                    Some(known) => departed.extend(known.iter().copied().filter(is_due)),
+                    None => {
+                        let due = self
+                            .removals(&rooms, (0..rooms.len()).filter(is_due).collect())
+                            .await?;
+                        departed.extend(self.passing(list, &rooms, due.into_iter(), upto).await?);
+                    }
+                }
             }
             let left = self.left_in(list, &rooms, &departed).await?;
             unplaced.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
@@ -383,7 +388,7 @@ impl<'a, B: Backend> Survey<'a, B> {
     }
 
     /// Whether a kick or a ban lies in the time that a list has only now come to reach, down to `cutoff`.
-    fn newly_reaches(&self, widest: Option<&Window>, cutoff: Position, room: &OwnRoom) -> bool {
+    fn newly_reaches(&self, state: &ListState, cutoff: Position, room: &OwnRoom) -> bool {
         let upto = self.frontier.position;
         // Any later departure is told anyway.
         let told_after = match self.since {
@@ -391,7 +396,7 @@ impl<'a, B: Backend> Survey<'a, B> {
             Since::Position(last) => last,
             Since::LostEpoch => return false,
         };
-        let reached = widest.map_or(Position(u64::MAX), |widest| widest.cutoff);
+        let reached = state.windows.last().map_or(Position(u64::MAX), |widest| widest.cutoff);
         self.stay_ended(room, upto)
             .is_some_and(|at| (cutoff..reached).contains(&at) && at <= told_after)
     }
