@@ -71,10 +71,11 @@ def view_of(server: Successor, life: Life) -> dict[str, object]:
         for path in "/pushers", "/pushrules/", "/room_keys/version", "/room_keys/keys?version=1":
             view[f"{path} of {user.id}"] = ask(user, path)
         view[f"devices of {user.id}"] = devices = ask(user, "/devices")
+        logins = ask(root, f"/_synapse/admin/v2/users/{user.id}/devices")
+        view[f"logins of {user.id}"] = logins
         # These very requests move that date. The one that was moved in is the last login's.
-        for device in devices.get("devices", []):
+        for device in [*devices.get("devices", []), *logins.get("devices", [])]:
             del device["last_seen_ts"]
-        view[f"logins of {user.id}"] = ask(root, f"/_synapse/admin/v2/users/{user.id}/devices")
         sync = ask(user, '/sync?filter={"room":{"include_leave":true}}')
         rooms = sync.get("rooms", {})
         data = lambda part: {

@@ -19,12 +19,14 @@ KILLED = "--killed" in sys.argv and not CONTROL
 
 async def case() -> str | None:
     was_waited_for: list[bool] = []
-    is_busy = KILLED
+    is_busy, begun = KILLED, 0
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        nonlocal begun
         writer.write(b"421 busy\r\n" if is_busy else b"220 mail.test\r\n")
         while line := await reader.readline():
             if line.startswith(b"DATA"):
+                begun += 1
                 writer.write(b"354 go on\r\n")
                 await reader.readuntil(b"\r\n.\r\n")
                 with contextlib.suppress(TimeoutError):
@@ -47,7 +49,9 @@ async def case() -> str | None:
             await site.in_order()
         if not await soon(lambda: was_waited_for, 90):
             return "no mail comes"
-        return None if was_waited_for[0] else "Halyard gives up on a mail that the server has taken"
+        if not was_waited_for[0]:
+            return "Halyard gives up on a mail that the server has taken"
+        return "the mail comes again" if await soon(lambda: begun > 1, 20) else None
 
 
 run(case)

@@ -20,11 +20,13 @@ async def case() -> str | None:
         await cluster.in_order()
         ann, bob = await Device.register(session, two.url, "ann"), await Device.register(session, three.url, "bob")
         await together(bob, ann)
-        _, bobs = Screen(ann).start(), Screen(bob).start()
+        anns, bobs = Screen(ann).start(), Screen(bob).start()
         await bobs.must_show(ann.user, presence="online")
         links.cut([one], [three if CONTROL else two])
-        await set_status(ann, "online", "new")
-        return None if await bobs.comes_to_show(ann.user, status_msg="new") else "Bob lacks her message"
+        # A state travels only between sync nodes, whereas a message is also in the account.
+        anns.state = "unavailable"
+        await set_status(ann, "unavailable", "new")
+        return None if await bobs.comes_to_show(ann.user, presence="unavailable", status_msg="new") else "Bob lacks her change"
 
 
 run(case)

@@ -14,10 +14,10 @@ async def case() -> str | None:
     async with present() as site:
         ann, bob = await site.user("ann"), await site.user("bob")
         room = await together(bob, ann)
-        anns, bobs = Screen(ann).start(), Screen(bob).start()
+        # Ann polls to the end, so only her leave can make her seem offline.
+        _, bobs = Screen(ann).start(), Screen(bob).start()
         await bobs.must_show(ann.user, presence="online")
         bobs.stop()
-        anns.stop()
         await ann.must("POST", in_room(room, "leave"), {})
         await asyncio.sleep(5)
         await bobs.poll(full_state="false" if CONTROL else "true")
