@@ -12,12 +12,16 @@ became of each decision.
 | [The deal in the map](the-deal-in-the-map.md) | Each shard has an owner and a standby in the replicated map, and balancers follow that | Stands |
 | [Standbys copy from memory](standbys-copy-from-memory.md) | A standby asks the owner for its users, users without a request doze, and a licence covers only some shards | Stands |
 | [Where a takeover spends its time](where-a-takeover-spends-its-time.md) | The workers' CPU is the largest part, and rosters come from a warm worker | Stands |
+| [Why a later zone's loss is slower](a-later-zone-is-slower.md) | The first zone's shards had not gone home, so they now return within seconds | Stands |
 | [A returning worker copies its users again](a-returning-worker-copies-again.md) | After a long pause or cut it forgets its users, and fetches none of the bodies that it missed | Stands |
 | [A crowd's reads in batches](a-crowds-reads-in-batches.md) | Returning devices' reads share one call for each partition, and are not refused | Stands |
-| [Devices first, after a restart](devices-first-after-a-restart.md) | Messages wait while a crowd of returning devices is loaded, and quiet rooms' counts are packed | Stands |
+| [A cheaper load](a-cheaper-load.md) | Stores keep rooms' totals, and reads ahead give way to returning devices | Stands |
+| [Devices first, after a restart](devices-first-after-a-restart.md) | Messages wait while a crowd of returning devices is loaded, and quiet rooms' counts are packed | **In part.** [Admission by the cluster's room](admission-by-the-clusters-room.md) replaced the wait |
+| [Admission by the cluster's room](admission-by-the-clusters-room.md) | The log's leader counts full nodes, and each worker steers its rate of messages by that count | Stands |
 | [Acknowledgements travel in the feed](acknowledgements-in-the-feed.md) | Every worker hears what to-device messages a store has deleted, and nothing is gathered | Stands |
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
 | [A move has a price](a-move-has-a-price.md) | Shards and leads move only for slowness that lasts, at the pace of their takers, and shards go home | Stands. It misses its goal |
+| [Loops that come to rest](loops-that-come-to-rest.md) | A node that gave work back counts as full with that much, and followers know what the dealer knows | Stands |
 | [A flooded room, and full machines](floods-and-full-machines.md) | A room's own line refuses by time. Why uneven machines at 80% and the return from an overload miss their goals | Stands |
 | [Patience that adapts](patience-that-adapts.md) | We time elections ourselves, and wait longer while a whole group is slow | Stands |
 | [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, a parent has three children, and starting nodes ask few others | Stands |
@@ -49,6 +53,8 @@ became of each decision.
 | [Two releases in one cluster](two-releases-in-one-cluster.md) | Greetings carry the cluster's format, and the founding secret stays as a name | Stands |
 | [One schedule](one-schedule.md) | One beat for entries, syncs and asks, a standing fence, and parcels only where wanted | Stands |
 | [Pacing by writers](pacing-by-writers.md) | The period follows the devices that write, and the number of nodes | Stands |
+| [The log's followers feed the relays](followers-feed-the-relays.md) | A follower's hub passes the leader's feed on, and readers stay with a source that waits for the log | Stands |
+| [A shorter way on real round trips](a-shorter-way-on-real-round-trips.md) | Far workers read at once, stores' relays ask the leader themselves, and a round waits only for commits | Stands |
 | [Stubs, and three hops for a body](stubs-and-three-hops.md) | Bodies go from relay to relay, and a worker gets a stub for a commit that it does not want | Stands |
 | [A dealer that holds back](a-dealer-that-holds-back.md) | No shard moves during a restart, or after a spell that passes | Stands |
 | [Rosters in the log](rosters-in-the-log.md) | A partition with no copy up stops nobody else | Stands |
@@ -213,7 +219,8 @@ became of each decision.
 | [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
 | [Busy neighbours, at two sizes](neighbours-at-two-sizes.md) | A case for each, and a transaction's events go to their room without a read | Stands |
 | [Small things for staff](small-things-for-staff.md) | Finding everyone, default rooms, profile fields and dates keep no row for a message | Stands |
-| [Presence](presence.md) | Each worker has the whole table, which is merged along a tree outside the log | Stands |
+| [Presence](presence.md) | Each worker has the whole table, which is merged along a tree outside the log | **In part.** [Presence from memberships](presence-from-memberships.md) replaced who sees whom |
+| [Presence from memberships](presence-from-memberships.md) | Each answer compares the rooms' members at its position with those at its token's | Stands |
 | [Link previews](link-previews.md) | The guard is in the resolver, and only a small picture is stored | Stands |
 | [Mail that stores nothing](mail-that-stores-nothing.md) | An address has two rows that must agree, and a link is a sealed grant | Stands |
 | [Answers for operators](answers-for-operators.md) | Notices, `whois`, sizes and health are sampled or remembered off a message's path | Stands |
@@ -221,6 +228,8 @@ became of each decision.
 | [Push](push.md) | A cursor for each pusher, off a message's path | **In part.** It is the path for backlogs. [The usual one](pushing-from-memory.md) reads no store |
 | [Pushing from memory](pushing-from-memory.md) | The worker's cache chooses and counts, one mark stands for many cursors, and queued rows come with the feed | Stands |
 | [An index beside the rows](an-index-beside-the-rows.md) | Each store derives an index for searches, and reads what that lacks from the rows | Stands |
+| [Checking an index as it is read](checking-an-index-as-it-is-read.md) | A search checks what it reads, and a damaged index is built again | Stands |
+| [Finding a date](finding-a-date.md) | A jump finds the closest event although dates do not rise along a timeline | Stands |
 | [Badges, and giving up without a clock](badges-and-giving-up.md) | A pusher keeps each room's share of the badge, and adds up its pauses | Stands |
 | [Delays that end with the overload](delays-that-end-with-the-overload.md) | Short delays in a brief stall, and a cap while devices return | Stands |
 | [Bounding what one account can cost](bounding-one-account.md) | A quota, streamed contents and thinned memberships | Stands |
@@ -294,6 +303,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Tuned values at format 7](tuned-values-at-format-7.md) | The exact intervals and rarest cases that the design pages leave to the code |
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
 | [The redesign on machines](the-redesign-on-machines.md) | Standbys, the queue and the planner on 30, 360, 370 and 1,000 small machines |
+| [At full size again](full-size-again.md) | The feeders, admission and cheaper loads, on one machine and on 370 |
 | [Where the time goes at full size](where-the-time-goes.md) | Each phase of Tern on 1,000 machines and on 360, beside its limit, and what stands in the way |
 
 ## Bugs
@@ -311,6 +321,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Limits](bugs/limits/README.md) | Memory, open files and quotas |
 | [Media](bugs/media/README.md) | Files and thumbnails |
 | [Move](bugs/move/README.md) | Coming from Synapse |
+| [Presence](bugs/presence/README.md) | Who is shown as online, and to whom |
 | [Push](bugs/push/README.md) | Pushers and notifications |
 | [Recovery](bugs/recovery/README.md) | Disks, restores and lost history |
 | [Rooms](bugs/rooms/README.md) | Creation, upgrades, aliases and spaces |

@@ -179,7 +179,7 @@ def pytests(stage: str) -> Iterator[Job]:
 
 
 def time_bounds(stage: str) -> Iterator[Job]:
-    """Each ordeal of the fault check, judged by every promise, and each script's `# Timed: ...`."""
+    """Each ordeal of the fault check, judged by every promise, and the scripts that judge time."""
     halyard, check = TARGET / "release/halyard", TARGET / "release/examples/check"
     ordeals = re.findall(r"^ +- ([a-z-]+): ", output_of([check, "seeds", "--help"]), re.MULTILINE)
     if os.geteuid() != 0:
@@ -196,12 +196,12 @@ def time_bounds(stage: str) -> Iterator[Job]:
         # Its output goes to the job's own folder.
         command = ["sh", "-c", 'exec "$@" --out "$TMPDIR"', "sh", *command]
         yield Job(stage, play, command, patience_s=1800, least_cores=8)
+    timed = [str(path.relative_to(SCRIPTS)) for path in sorted(SCRIPTS.glob("timed/*.py"))]
     for path in sorted(SCRIPTS.glob("fixed/**/*.py")):
-        for options in lines_of(path, "Timed"):
-            job = script(stage, f"{path.relative_to(SCRIPTS)} {options}", holds=True)
-            yield replace(
-                job, environment={**job.environment, "HALYARD": str(halyard)}, least_cores=8
-            )
+        timed += [f"{path.relative_to(SCRIPTS)} {options}" for options in lines_of(path, "Timed")]
+    for play in timed:
+        job = script(stage, play, holds=True)
+        yield replace(job, environment={**job.environment, "HALYARD": str(halyard)}, least_cores=8)
 
 
 def searches(stage: str) -> Iterator[Job]:

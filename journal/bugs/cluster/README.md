@@ -70,7 +70,7 @@
 | [A dead partition's devices held up everybody's messages](a-dead-partitions-devices-held-up-messages.md) | Model-run test of standbys | Fixed |
 | [A merge's body left the stores uncompressed, once for each top relay](a-merge-left-the-stores-uncompressed.md) | A profile | Fixed |
 | [Each new leader of the log began the wait for a dead sync node again](a-new-leader-began-every-wait-again.md) | Model-run review of the design | Fixed |
-| [A starved spell that was over slowed a failover](a-past-spell-slowed-a-failover.md) | Reading | Fixed |
+| [A starved spell that was over slowed a failover](a-past-spell-slowed-a-failover.md) | Reading | In part |
 | [An admitted burst moved work](an-admitted-burst-moved-work.md) | A model's review of the design | Fixed |
 | [A removed node was back in the map when a paused relay woke](an-old-heartbeat-brought-a-removed-node-back.md) | Model-run test of storage | Fixed |
 | [Past 100,000 users a sync node gave no shard away](full-sync-nodes-gave-no-shard-away.md) | Model-run review of the design | Fixed |
@@ -79,3 +79,5 @@
 | [Each record reached the log more than twice](records-reached-the-log-several-times.md) | A model's reading of the code after the run on 1,000 machines | Fixed |
 | [A leader whose disk read slowly kept the lead](slow-reads-keep-the-lead.md) | Model-run test of storage | Fixed |
 | [The log's lead kept returning to a full node](the-logs-lead-kept-returning.md) | Run on 1,000 machines | Fixed |
+| [A sync node that could not send stayed healthy, and a cut-off one kept its writes waiting](a-sync-node-that-cannot-send-stayed-healthy.md) | Model-run record of clients | Fixed |
+| [HAProxy's retries all went to a dead standby](haproxys-retries-all-went-to-a-dead-standby.md) | A fault test | Fixed |

@@ -1,6 +1,6 @@
 # A sync node that could not send stayed healthy, and a cut-off one kept its writes waiting
 
-The first was found by the model-run record of clients through one-way cuts, and the second by the last record of 0.6.0.
+Found by the model-run record of clients. It met the first fault through one-way cuts, and the second was seen in the last record of 0.6.0.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # HAProxy's retries all went to a dead standby
 
-A fault test, `while_standbys_are_killed_paused_and_starved`, once got a 503 from HAProxy after 0.3 s while two sync nodes were up.
+Found by a fault test. `while_standbys_are_killed_paused_and_starved` once got a 503 from HAProxy after 0.3 s while two sync nodes were up.
 That run left no trace of the retries, so this cause is the likely one. It was then shown on mocks.
 
 ## Cause

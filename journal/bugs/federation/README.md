@@ -147,4 +147,5 @@
 | [A rejoin brought back an older history visibility](a-rejoin-brings-back-an-older-visibility.md) | Model-run test of the fixes to forks | Fixed |
 | [The host of a rejoin lifted a ban through a puppet](a-rejoin-host-lifts-a-ban-through-a-puppet.md) | Model-run test of the fixes to forks | Fixed |
 | [The host of a rejoin lifted a ban by the banned user's older rights](a-rejoin-host-lifts-a-ban-by-older-rights.md) | Model-run reading of the code | Fixed |
-| [Another server's first message in a room passed two fences on each worker](a-rooms-first-message-passed-two-fences.md) | Model-run plays of lived-in Tern | Fixed |
+| [Another server's first message in a room passed two fences on each worker](a-rooms-first-message-passed-two-fences.md) | Model-run plays of lived-in Tern | In part |
+| [A typist in a dead partition's room held up all typing](a-dead-rooms-typist-held-up-all-typing.md) | Model-run test of pushes | Fixed |

@@ -1,6 +1,6 @@
 # A typist in a dead partition's room held up all typing
 
-**Found by** the model-run test of pushes, bridges and other servers.
+Found by the model-run test of pushes, bridges and other servers.
 
 **How it showed.** While one user typed in such a room, typing from all other rooms reached other servers 11 to 20 s late, and a bridge got 3 of 20 notices.
 

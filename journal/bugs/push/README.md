@@ -30,3 +30,4 @@
 | [A waiting push had a redacted name](a-waiting-push-has-a-redacted-name.md) | Model-run test of bridges and pushes | Fixed |
 | [An old outage gave a new push up](an-old-outage-gives-a-push-up.md) | Model-run test of weeks of running | Fixed |
 | [A silenced event counted as unread](a-silenced-event-counted-as-unread.md) | Model-run test of connectors | Fixed |
+| [A dead partition's pushers took every place](a-dead-partitions-pushers-took-every-place.md) | Model-run test of pushes | Fixed |

@@ -1,6 +1,6 @@
 # A dead partition's pushers took every place
 
-**Found by** the model-run test of pushes, bridges and other servers.
+Found by the model-run test of pushes, bridges and other servers.
 
 **How it showed.** A sync node restarted while a partition was dead. With 500 pushers in its rooms, none of 20 other users had a push after 90 s.
 

@@ -112,4 +112,4 @@
 | [A forcing forgot the finalize](a-forcing-forgot-the-finalize.md) | Model-run test of the operator's tools | Fixed |
 | [A forcing left the child of an interrupted split without a leader](a-forcing-stranded-a-split.md) | Model-run test of the operator's tools | Fixed |
 | [`no-disk-went-back` was taken on copied folders after 10 s](the-word-was-taken-on-copies.md) | Model-run test of the operator's tools | Fixed |
-| [Copied folders cancel delayed events](copied-folders-cancel-delayed-events.md) | Model-run record of clients under faults | Fixed |
+| [Copied folders cancel delayed events](copied-folders-cancel-delayed-events.md) | Model-run record of clients under faults | Open |

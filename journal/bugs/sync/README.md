@@ -61,3 +61,6 @@
 | [One user's presence delayed everyone](large-presence-data-delays-everyone.md) | Model-run test of odd and oversized input | Fixed |
 | [A returning room kept an old receipt](a-returning-room-kept-an-old-receipt.md) | Model-run test of clients | Fixed |
 | [Sliding lists were miscounted, misordered and late](sliding-lists-were-miscounted-and-misordered.md) | Model-run test of clients | Fixed |
+| [Batches stayed with a slow disk](batches-stayed-with-a-slow-disk.md) | Model-run test of storage | Fixed |
+| [One user's reads filled the batches](one-users-reads-filled-the-batches.md) | Model-run test of storage | Fixed |
+| [Stuck catch-ups took every place](stuck-catch-ups-took-every-place.md) | Model-run test of standbys | Fixed |

@@ -1,6 +1,6 @@
 # Batches stayed with a slow disk
 
-**Found by** the model-run test of storage.
+Found by the model-run test of storage.
 
 **How it showed.** Each read of a leader's files took 50 ms. A returning device waited for 43 to 59 s behind 40 others, beside two idle replicas. Release 0.5.0 took 0.2 s.
 

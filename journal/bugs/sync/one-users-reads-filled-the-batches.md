@@ -1,6 +1,6 @@
 # One user's reads filled the batches
 
-**Found by** the model-run test of storage.
+Found by the model-run test of storage.
 
 **How it showed.** One user kept 64 syncs with old tokens under way, in 256 rooms of long messages. Others' returning devices waited for up to 13 s.
 

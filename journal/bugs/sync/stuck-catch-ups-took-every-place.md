@@ -1,6 +1,6 @@
 # Stuck catch-ups took every place
 
-**Found by** the model-run test of standbys.
+Found by the model-run test of standbys.
 
 **How it showed.** One user asked for 800 full resyncs and read none, and everybody's first sync took 11 s. While a partition was dead, 800 first syncs that needed it delayed all others by 8 s.
 
