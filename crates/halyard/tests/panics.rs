@@ -106,8 +106,10 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
         let join = far.join(&room, "@fay:far.test").await?;
         let said = far.build(&room, Draft::message("@fay:far.test", "hi").after([join])).await?;
         let path = format!("/rooms/{room}/event/{said}");
-        arm("event");
+        // A transaction whose first try fails is checked again, so every check panics.
+        fail::cfg("event", "panic(on purpose)").unwrap();
         _ = far.deliver(&room, &[&said]).await;
+        fail::remove("event");
         assert_eq!(ann.request_once(Method::GET, &path, None).await?.status, 404);
         far.deliver(&room, &[&said]).await?;
         ann.get(&path).await?;
