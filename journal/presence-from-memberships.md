@@ -39,8 +39,8 @@ It needs no new query. So it works before the finalize, and on the stores of the
 The record names the account data's type beside the user, as it does a bridge. Older nodes take that for a user whom they do not have.
 
 At first every member's row was read. While 50,000 devices made their first syncs on cold nodes, that was 11,700 reads a second, and users were
-loaded at half the rate that they were without presence. So the first read is now spared for a user who has a holder, which keeps the table's copy
-true, and is made when they go offline. The gain has been counted in a test, and not timed. One query for many users would be the next step.
+loaded at half the rate that they were without presence. We tried to spare the first read for a user who has a holder, and to show the table's copy.
+That copy lags, so a first sync just after a change showed the older message, and a test caught it. It was taken out. One query for many users would be the next step.
 
 ## A token that cannot be continued
 
@@ -71,7 +71,7 @@ edge that has been idle for ten minutes is now gone through again, and both pass
 
 ## Measured
 
-A twelfth of `tern-presence.toml` and of `tern-lived-in.toml` on one world, with one binary at optimization level 1, from before reads were spared.
+A twelfth of `tern-presence.toml` and of `tern-lived-in.toml` on one world, with one binary at optimization level 1.
 Each figure is a single run on a machine that was full of builds.
 
 | Cores in all; on workers; on simulators | Off | On |

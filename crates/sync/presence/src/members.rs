@@ -1,8 +1,7 @@
 //! The users whom this worker shows to somebody, and their status messages.
 //!
 //! A local user's message is a row of their account. Each worker that shows the user reads that row itself, and
-//! again whenever it has reason to doubt it. The table's copy stands in until the first read. That read is spared
-//! if the user has a holder, which keeps the copy true.
+//! again whenever it has reason to doubt it. The table's copy stands in only until the first read.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +17,7 @@ use ruma::{OwnedUserId, UserId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::{Presence, State, Status, clock::Micros, entry::Hold, rolls::Roll, table::Table};
+use crate::{Presence, Status, clock::Micros, rolls::Roll, table::Table};
 
 /// Every real stamp is later. A user of whom nothing is known has a made-up one up to this, so that they too have
 /// a place in an answer's pages.
@@ -38,8 +37,6 @@ struct Inner {
     /// With when its read began.
     message: Option<(Micros, Option<Arc<str>>)>,
     is_queued: bool,
-    /// It is queued only because it is new.
-    is_new: bool,
     /// No read has ended yet, well or badly.
     is_untried: bool,
 }
@@ -80,13 +77,9 @@ impl Member {
         self.inner.lock().rolls.iter().filter_map(Weak::upgrade).collect()
     }
 
-    /// Whether the table's new status is reason to read the account's message.
-    pub(crate) fn is_doubted_by(&self, status: &Status) -> bool {
-        match &self.inner.lock().message {
-            Some((_, own)) => *own != status.message,
-            // No holder keeps the copy true from now on, and it will be forgotten.
-            None => status.state == State::Offline,
-        }
+    /// Whether the account's message, as last read, is not this one.
+    pub(crate) fn disagrees_with(&self, message: &Option<Arc<str>>) -> bool {
+        self.inner.lock().message.as_ref().is_some_and(|(_, own)| own != message)
     }
 }
 
@@ -108,13 +101,11 @@ impl Members {
         let member = Arc::new(Member { user: user.into(), shown_at, is_local, inner });
         self.by_hint.entry(Hint::of(user.as_str())).or_default().push(member.clone());
         self.doubt(&member);
-        member.inner.lock().is_new = true;
         member
     }
 
     pub fn doubt(&self, member: &Arc<Member>) {
         let mut inner = member.inner.lock();
-        inner.is_new = false;
         if member.is_local && !std::mem::replace(&mut inner.is_queued, true) {
             // A change must not wait for the first reads of a worker that has just started.
             match inner.message {
@@ -153,20 +144,13 @@ impl Presence {
 
     /// Each must be passed to [`Self::learn_message`] or [`Self::miss_message`].
     pub fn next_doubts(&self, most: usize) -> Vec<Doubt> {
-        let (table, began) = (self.table.read(), self.clock.now());
-        let next = std::iter::from_fn(|| table.members.doubted.lock().pop_front());
-        // The holders of an earlier format do not follow the accounts.
-        let are_holders_true = !self.need_rooms.load(SeqCst);
+        let (members, began) = (&self.table.read().members, self.clock.now());
+        let next = std::iter::from_fn(|| members.doubted.lock().pop_front());
         let begin = |member: Arc<Member>| {
-            let is_held =
-                table.get(&member.user).is_some_and(|it| matches!(it.claim.hold, Hold::By(_)));
-            let mut inner = member.inner.lock();
-            let is_spared = inner.is_new && is_held && are_holders_true;
-            (inner.is_queued, inner.is_untried) = (false, inner.is_untried && !is_spared);
-            drop(inner);
-            (!is_spared).then_some(Doubt { member, began })
+            member.inner.lock().is_queued = false;
+            Doubt { member, began }
         };
-        next.filter_map(|it| it.upgrade()).filter_map(begin).take(most).collect()
+        next.filter_map(|it| it.upgrade()).take(most).map(begin).collect()
     }
 
     /// For a caller who would rather not wait for its turn.

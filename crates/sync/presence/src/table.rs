@@ -227,7 +227,7 @@ impl Table {
         if is_shown {
             entry.shown_at = came.stamp;
             if let Some(member) = self.members.get(hint, &entry.user).cloned() {
-                if member.is_doubted_by(&entry.claim.status) {
+                if member.disagrees_with(&entry.claim.status.message) {
                     self.members.doubt(&member);
                 }
                 self.tell_viewers(&member, came.stamp);

@@ -363,20 +363,6 @@ async fn a_room_is_read_once_for_all_its_viewers_however_its_members_change() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_worker_that_takes_a_device_over_reads_the_messages_only_of_absent_members() {
-    let mut world = World::new(2);
-    world.set_members("room", 0..20);
-    (0..20).for_each(|user| world.set_message(user, Some("mine")));
-    (0..15).for_each(|user| _ = world.connect(user, 0));
-    world.play(12).await;
-    world.message_reads = 0;
-    let ann = world.connect(0, 1);
-    world.play(5).await;
-    assert_eq!(world.message_reads, 5);
-    assert!((0..20).all(|user| world.message_seen(ann, user) == Some("mine")));
-}
-
-#[tokio::test(start_paused = true)]
 async fn everybody_in_a_crowd_is_called_offline_in_pages_although_the_device_keeps_moving() {
     let mut world = World::new(2);
     for room in 0..5 {

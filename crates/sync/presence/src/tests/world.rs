@@ -102,7 +102,6 @@ pub struct World {
     pub announced: Vec<Announcement>,
     pub bytes: usize,
     pub roll_reads: usize,
-    pub message_reads: usize,
 }
 
 /// One user's, at one worker.
@@ -178,7 +177,6 @@ impl World {
             announced,
             bytes,
             roll_reads,
-            message_reads: 0,
         };
         world.nodes = (0..workers).map(|nth| world.new_node(nth)).collect();
         world
@@ -355,7 +353,6 @@ impl World {
         self.nodes[own].woken = woken.iter().map(|local| local.user.clone()).collect();
         for doubt in presence.next_doubts(usize::MAX) {
             let user = &doubt.member.user;
-            self.message_reads += 1;
             if self.unreadable.contains(user.as_str()) {
                 presence.miss_message(&doubt);
                 presence.doubt_again(doubt);
