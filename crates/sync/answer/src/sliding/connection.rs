@@ -30,7 +30,7 @@ pub struct Connection {
     subscriptions: Box<[Mark]>,
     /// The position of its first answer. Release 0.6.0 passes over it, and writes none.
     #[serde(skip)]
-    began: Option<Position>,
+    began: Position,
 }
 
 /// A short hash of a subscription.
@@ -118,7 +118,7 @@ impl Connection {
         };
         let (mut connection, rest) =
             postcard::take_from_bytes::<Self>(&rest).map_err(|_| unreadable())?;
-        connection.began = postcard::from_bytes(rest).ok();
+        connection.began = postcard::from_bytes(rest).unwrap_or_default();
         match connection.id == request.connection {
             true => Ok((token, connection)),
             false => Err(unknown_pos("The pos is that of another conn_id")),
@@ -129,7 +129,7 @@ impl Connection {
     pub fn began(&self, since: Since, upto: Position) -> Position {
         match since {
             Since::Nothing => upto,
-            Since::Position(_) => self.began.unwrap_or_default(),
+            Since::Position(_) => self.began,
             Since::LostEpoch => Position(0),
         }
     }

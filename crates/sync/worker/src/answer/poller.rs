@@ -7,6 +7,7 @@
 
 use std::{
     future::poll_fn,
+    num::NonZeroU64,
     pin::Pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     task::{self, Waker},
@@ -44,7 +45,7 @@ pub struct Poller {
     /// There has been nothing to say up to here.
     quiet_upto: Position,
     /// The user's count of wake-ups just before that was last found.
-    quiet_at: Option<u64>,
+    quiet_at: Option<NonZeroU64>,
     parked: Option<Parked>,
 }
 
@@ -85,8 +86,9 @@ impl Poller {
         self.must_answer = true;
     }
 
-    fn wakes(&self, user: &User) -> u64 {
-        user.polls.wakes(self.shows_rooms)
+    /// Counted from one, so that a parked poll keeps it in a word.
+    fn wakes(&self, user: &User) -> NonZeroU64 {
+        NonZeroU64::MIN.saturating_add(user.polls.wakes(self.shows_rooms))
     }
 }
 
@@ -269,7 +271,7 @@ impl<B: Backend> Worker<B> {
         access: &AccessToken,
         params: &SyncParams,
         quiet_upto: Position,
-        wakes: u64,
+        wakes: NonZeroU64,
     ) {
         (poller.quiet_upto, poller.quiet_at) = (quiet_upto, Some(wakes));
         if poller.parked.is_none() {
