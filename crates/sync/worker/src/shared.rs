@@ -33,8 +33,8 @@ use crate::{
         misses::{Misses, QueuesInUse, Unserved},
         room::Room,
     },
-    crowd::Crowd,
     published::{Published, Ticket},
+    restart::Crowd,
     rollbacks::Rollbacks,
     sightings::Sightings,
 };
