@@ -45,6 +45,8 @@ The kept totals hold no event's text, are bounded for the process, and are gone 
 The late polls are not traced. Both slow peaks were in runs with the changes on. Relays and simulators were dearer in those runs too, which points to the machine, but we have not ruled out the changes.
 In the second run's profile the totals fell from 47% of the time for users' rooms to 33%.
 
+On a quiet machine, [three runs in turn with 0.6.0](full-size-again.md#a-restart-on-one-machine) then had all devices back after 19 to 20 s and not 24 to 31, with no late poll and no dearer stores at the peak.
+
 ## What stands in the way
 
 Each of three replicas still reads most rooms once from cold blocks, and each user costs a scan of every run of files on each of their partitions. The profile is otherwise flat, inside the tree's library.

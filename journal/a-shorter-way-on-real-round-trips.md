@@ -3,7 +3,7 @@
 **Problem.** On 370 machines a message's median was 79 ms, and on 1,000 a command took 54 to get its position. [Nothing said where](where-the-time-goes.md#what-stands-in-the-way). The goal was a median of 50.
 [The schedule](one-schedule.md) had been tuned on loopback, where a hop is free.
 
-**Result.** In the model, a delivery's median falls from 72 ms to 55, and a command's mean from 65 to 42. None of this has run on machines, and **the goal of 50 is probably missed**, since the model lacks the clients' two hops and the workers' bursts.
+**Result.** In the model, a delivery's median falls from 72 ms to 55, and a command's mean from 65 to 42. [On machines](full-size-again.md#on-370-machines) they were then 58 and 34, so **the goal of 50 is missed**.
 
 ## The model
 

@@ -1,6 +1,38 @@
 # Where the time goes at full size
 
-## On 1,000 machines
+## On 370 machines, with feeders and admission
+
+This is all of `workloads/tern.toml` in [one run](full-size-again.md#on-370-machines), on 240 nodes and 130 simulators. The limits and the shares of time are counted as [below](#how-the-limits-were-counted), and those of the merge, the wake-up and the restart are the ones for 360 machines.
+
+| Phase | The limit | Half | 90% | 99% | The last | Workers: computing, sending, stolen, idle, % | Stores: the same | Why the last were last |
+|---|---|---|---|---|---|---|---|---|
+| A start, until each store is healthy | 1 s | 4.9 s | 5.2 | 5.5 | 5.5 | | | No tail |
+| **A message at the peak** | 17 ms | **59 ms** | 104 | **219** | 2,605 | 20, 33, 4, 43 | 14, 19, 3, 63 | **Slow workers.** The two latest had delays of about 200 ms, and one had under half the usual speed. The three latest stores had 32 to 65 ms, and lost about two fifths to their hosts. No log node had over 5 |
+| A merge of 20,000 members, from its commit | 1.5 s | 1.4 s | 1.5 | 2.0 | 2.0. From the remote's request, all had it after 6.0 | 22, 35, 4, 39 | 15, 18, 3, 64 | Not traced |
+| One write wakes 200,000 polls | 0.12 s | 0.10 s | 0.21 | 0.33 | 0.63 | 22, 35, 4, 39 | 14, 18, 2, 64 | Not traced |
+| A message as the log's leader dies | 0.5 s | 0.07 s | 0.13 | 0.48 | 1.3 | 22, 35, 6, 38 | 14, 18, 4, 64 | The election |
+| A message as a tenth of the workers die | 17 ms | 87 ms | 209 | 1,049 | 4,293 | 22, 41, 8, 29 | 15, 19, 3, 62 | **More work.** The usual worker was 74% busy and the fullest 94%, with delays of up to 455 ms |
+| A restart of everything, until a device polls again | 4 s | 19 s | 28 | 33 | 35 | 18, 45, 13, 24 | 18, 22, 5, 55 | **Full workers**, with delays of up to 2.6 s, while they also refused 2.2 million requests |
+
+| At the peak, a command waits for | Mean, ms |
+|---|---|
+| The beat | 9.6 |
+| Replication | 4.9 |
+| Its relay's slot | 4.8 |
+| The log's round | 4.8 |
+| The leader's slot, and the hops to the relay and back | 8.8 |
+| The rest | 0.7 |
+| **Its position** | **33.6** |
+
+### What stands in the way
+
+| What | The measurement |
+|---|---|
+| **Workers have no room for a failure.** They set the tail, and both phases with late polls | The usual one was 56% busy at the peak and the fullest 84%, while stores were 35% and relays 31%. They had the slowest machines, down to 0.46 of their usual speed. Our code is a third of their busy time, and packets most of the rest |
+| **The way down.** With the clients' hops it is 25 of the median's 59 ms | Not split further. A worker's read barrier takes 56 ms, which is longer than a command |
+| **Refusals cost packets.** | A restart had 31,000 a second, and 6.5 packets for each delivery where the peak has 3.8 |
+
+## On 1,000 machines, with 0.6.0
 
 This is all of `workloads/tern.toml` in [one run](the-redesign-on-machines.md#on-1000-machines) of a plain build of `43cc795b`, on 567 nodes and 433 simulators. The limits and the shares of time are counted as [below](#how-the-limits-were-counted).
 The limits for the merge, the wake-up and the restart follow this run's numbers of workers and stores.
@@ -18,9 +50,9 @@ The limits for the merge, the wake-up and the restart follow this run's numbers 
 
 On 370 machines, the peak's p50 and p99 were 79 and 224 ms. Halyard's processes took 56 cores there and 101 here, against a floor of 6.6.
 
-### What stands in the way
+### What stood in the way
 
-Work on speed stopped here, at five times the limit for the median and far more for the tail.
+Work on speed stopped there, at five times the limit for the median and far more for the tail.
 
 | What | The measurement |
 |---|---|

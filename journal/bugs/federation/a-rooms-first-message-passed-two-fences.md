@@ -18,7 +18,7 @@ A forked room's writes are played in turn, so a message also waits for such a tr
 
 The first try reads the version at the worker's own place in the feed, with no fence. The store compares it with the room's when it decides the write, so a wrong one only sends the transaction the whole way.
 
-**That the p99 is back at 115 ms has not been measured.** The machine was too full for the play after the fix. A server's first request to a worker still passes a fence, to read its keys.
+**The p99 is not back at 115 ms.** In [three quiet runs](../../full-size-again.md#a-restart-on-one-machine) it was 143 to 258, beside 205 to 249 for 0.6.0. A server's first request to a worker still passes a fence, to read its keys.
 
 ## Cost
 
