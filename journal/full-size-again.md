@@ -48,7 +48,7 @@ All devices were compared, and every promise but Prompt was kept. Prompt broke 2
 
 - **The log is out of the tail.** Its leader sent 4.6 MB/s and not 21, each follower sent 7.7, and their machines were 30 to 36% busy. From the first syncs on, the lead changed only when its node was killed.
 - **A command takes 34 ms and not 54**, which is less than the model's 42.
-- **Nobody was flooded after the restart.** All 112 workers limited messages, and three quarters of them stopped within the same ten seconds, about a minute after the kill.
+- **Nobody was flooded after the restart.** All 112 workers limited messages, and two thirds of them stopped within the same ten seconds, about a minute after the kill.
 - Workers fetched 70 to 400 bodies a second in every phase.
 
 [Where the time goes](where-the-time-goes.md) has the table, and what stands in the way.
