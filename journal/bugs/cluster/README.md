@@ -74,7 +74,7 @@
 | [An admitted burst moved work](an-admitted-burst-moved-work.md) | A model's review of the design | Fixed |
 | [A removed node was back in the map when a paused relay woke](an-old-heartbeat-brought-a-removed-node-back.md) | Model-run test of storage | Fixed |
 | [Past 100,000 users a sync node gave no shard away](full-sync-nodes-gave-no-shard-away.md) | Model-run review of the design | Fixed |
-| [A new store with a hung disk stopped every rebuild, and its own drain](moves-wait-for-a-hung-disk.md) | Model-run test of storage | Fixed |
+| [A new store with a hung disk stopped every rebuild, and its own drain](moves-wait-for-a-hung-disk.md) | Model-run test of storage | In part |
 | [A packet dropped the bodies beyond its first megabyte](packets-dropped-bodies.md) | A model's reading of the code after the run on 1,000 machines | Fixed |
 | [Each record reached the log more than twice](records-reached-the-log-several-times.md) | A model's reading of the code after the run on 1,000 machines | Fixed |
 | [A leader whose disk read slowly kept the lead](slow-reads-keep-the-lead.md) | Model-run test of storage | Fixed |

@@ -21,7 +21,7 @@ so other groups avoid only the first node that a group has named.
 ## Cost
 
 The report needs format 8. A store that stays hung is tried again every two minutes, and holds some of the places for moves for 20 s.
-A replica that had reached it before the hang stays there until the operator drains or stops that store.
+A replica that had reached it before the hang stays there until the operator drains or stops that store. That is still open, and `tests/known_issues/healing/replicas_stay_on_a_hung_disk.py` shows it.
 
 ## Test
 
