@@ -18,8 +18,25 @@ The second has admission, the cheaper loads and the first fixes of the leader to
 | Late polls | None | None | None |
 
 Devices are back a fifth sooner, and writes later, since the limit on messages rises more slowly than the hold ended. That is the price of not flooding the late workers, and a small cluster gains nothing for it.
-The simulators' own CPU rose with ours from run to run (1.55, 1.73, 1.72 against 1.68, 1.70, 1.74), so we take the first run's 2.48 cores for the machine, and the calm peak for 1 to 2% dearer.
+The simulators' own CPU rose with ours from run to run (1.55, 1.73, 1.72 against 1.68, 1.70, 1.74), so we take the first run's 2.48 cores for the machine, and this build's calm peak for 1 to 2% dearer.
 **The slowest group is not mended** by [sparing a first message its fences](bugs/federation/a-rooms-first-message-passed-two-fences.md), so it has another cause.
+
+## Lost zones on one machine
+
+This is the same twelfth with ten rooms for each account (`--steps 0.5x15,1x60 --zone-trials kill,pause,cut --away-s 15`), in turn with 0.6.0 on another quiet machine. The newer build is the one that ran on 370 machines. Every run kept every promise.
+
+| | 0.6.0 | Now | Goal |
+|---|---|---|---|
+| The peak: p99, ms | 50, 50, 51 | 54, 55, 54 | |
+| The same in the slowest group of rooms | 187, 213, 159 | **168, 185, 182** | 115 |
+| Busy cores | 2.88, 3.02, 2.90 | **3.32, 3.35, 3.22** | No more |
+| Of those, on stores | 0.76, 0.79, 0.80 | 0.98, 0.99, 0.95 | |
+| A zone is killed: slowest delivery; write, s | 1.2, 1.3, 1.4; 0.7, 0.8, 0.7 | 1.4, 1.5, 1.8; 0.9, 0.9, 1.0 | 2 |
+| The next is paused | 2.4, 2.2, 2.9; 2.1, 1.8, 2.0 | **2.1, 2.6, 2.4**; 1.9, 1.7, 1.9 | 2 |
+| The third is cut off | 3.0, 2.9, 2.7; 2.8, 2.5, 2.5 | **2.5, 2.7, 2.4; 2.1, 2.5**, 1.9 | 2 |
+
+A cut costs about 0.4 s less, a kill a little more, and the goal is missed. **The calm peak is 12% dearer here, and the stores 24%.** That is not traced.
+The runs above did not show it, and differ in the world, in the network namespaces that a cut needs, and in every commit after `f9e2c77b`.
 
 ## On 370 machines
 
