@@ -100,7 +100,11 @@ async fn a_device_that_another_worker_has_just_answered_does_not_queue_behind_ol
     let catch_ups = join_all(stragglers.iter().map(|(_, client)| client.ask(&cold)));
     let moved = async {
         sleep(Duration::from_millis(500)).await;
-        timeout(Duration::from_millis(600), ann.sync(&cold)).await.expect("it waited its turn")
+        // Each read takes 100 ms, so a timer for the limit could race with the last one.
+        let began = tokio::time::Instant::now();
+        let response = ann.sync(&cold).await;
+        assert!(began.elapsed() <= Duration::from_millis(600), "it waited its turn");
+        response
     };
     tokio::select! {
         _ = catch_ups => panic!("the queue was too short to tell"),
