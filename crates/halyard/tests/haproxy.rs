@@ -37,6 +37,8 @@ use tokio::{
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PROMPT: Duration = Duration::from_secs(2);
+/// After an outage of all, HAProxy gives a cold worker no other's users for longer than this.
+const AWAITS_THE_OTHER: Duration = Duration::from_secs(9);
 
 const CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
 const SCRIPT: &str = include_str!("../../../deploy/haproxy-shards.lua");
@@ -257,8 +259,11 @@ async fn the_first_worker_back_from_a_pause_of_all_gets_those_for_whom_it_stands
     ensure!(stage.worker_of(&stage.users[0], false).await.is_err(), "no worker is up");
     stage.signal(1, Signal::SIGKILL)?;
     stage.signal(0, Signal::SIGCONT)?;
-    let is_down = async || stage.worker_of(&stage.users[0], false).await.is_err();
-    timeout(PATIENCE, async { while is_down().await {} }).await?;
+    // A request keeps to the dead owner until the deal names the standby and HAProxy has read that.
+    let served = stage.users.iter().map(async |user| {
+        while !matches!(timeout(PROMPT / 2, stage.worker_of(user, false)).await, Ok(Ok(_))) {}
+    });
+    timeout(AWAITS_THE_OTHER, join_all(served)).await.context("the standby got no shards")?;
     for user in &stage.users {
         assert_eq!(stage.worker_of(user, false).await?, "sync-1");
     }
