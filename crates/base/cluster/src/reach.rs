@@ -2,7 +2,7 @@
 //!
 //! Neither gets answers from the log, and a node that cannot send may even go on hearing the feed. But
 //! while the log is slow, other nodes still show that they hear this one. Those of its own zone prove
-//! nothing, since they may be cut off with it.
+//! nothing, since they may be cut off with it, unless only they could take over.
 //!
 //! A node that is cut off fails its health check, and its requests wait for nothing, so that their
 //! clients turn to another. Where there is no other, it never counts as cut off.
@@ -85,16 +85,19 @@ fn heard_at(cluster: &Cluster) -> Instant {
     echoed_at.map_or(answered_at, |at| at.max(answered_at))
 }
 
-/// The addresses of the nodes that would not be cut off together with `name`. There are none unless
-/// one of them could serve its clients.
+/// The addresses of the nodes that would not be cut off together with `name`, or else of all others.
+/// There are none unless one of them could serve its clients.
 fn witnesses<'a>(map: &'a ClusterMap, name: &str) -> FxHashSet<&'a str> {
     let zone = map.zone_of(name);
-    let is_apart = |other: &str| other != name && (zone.is_none() || map.zone_of(other) != zone);
-    let apart = || map.nodes.iter().filter(|(other, _)| is_apart(other)).map(|(_, node)| node);
-    match apart().any(|node| node.serves(Role::Sync)) {
-        true => apart().map(|node| node.address.as_str()).collect(),
-        false => FxHashSet::default(),
+    let others = || map.nodes.iter().filter(|(other, _)| *other != name);
+    let is_apart = |other: &str| map.zone_of(other) != zone;
+    let mut takers = others().filter(|(_, node)| node.serves(Role::Sync)).peekable();
+    if takers.peek().is_none() {
+        return FxHashSet::default();
     }
+    let by_zone = zone.is_some() && takers.any(|(other, _)| is_apart(other));
+    let witnesses = others().filter(|(other, _)| !by_zone || is_apart(other));
+    witnesses.map(|(_, node)| node.address.as_str()).collect()
 }
 
 #[cfg(test)]
@@ -105,7 +108,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_nodes_of_other_zones_are_witnesses_and_only_if_one_could_take_over() {
+    fn witnesses_are_of_other_zones_if_one_there_could_take_over_and_none_if_nobody_could() {
         let (mut map, names) = (ClusterMap::default(), ["a1", "a2", "b1", "b2"]);
         for (name, role) in names.into_iter().zip([Role::Sync, Role::Sync, Role::Sync, Role::Log]) {
             map.nodes.insert(name.into(), Node::new(name, [role]));
@@ -115,6 +118,8 @@ mod tests {
         names.into_iter().for_each(|name| map.set_zone(name, Some(name[..1].into())));
         assert_eq!(of_first(&map), "b1 b2");
         map.nodes.remove("b1");
+        assert_eq!(of_first(&map), "a2 b2");
+        map.nodes.remove("a2");
         assert_eq!(of_first(&map), "");
     }
 }
