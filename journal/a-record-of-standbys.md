@@ -119,3 +119,8 @@ build. It found only that a first sliding sync has fewer receipts than a running
   clock jumps, full or damaged disks, and unsynced writes. [The fault check](fault-check.md) plays those.
 - Link previews, presence between servers, search's ranking and paging, pushes' counts, adding an email address by mail, and the
   smaller features such as default rooms, `timestamp_to_event` and notices.
+
+## Behind each proxy
+
+A short play of three faults held behind nginx, behind HAProxy 2.6, and behind nginx with either HAProxy, and CI now plays one for each chain. With `option abortonclose` in the backend alone, as 0.6.0 shipped it, the
+play behind HAProxy 2.6 broke "the acknowledged value stays" once in 381 times. Redacted text is excused for 1 s and no longer 3. These plays also held with 0.1 s.

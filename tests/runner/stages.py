@@ -178,6 +178,15 @@ def pytests(stage: str) -> Iterator[Job]:
         yield Job(stage, name, command, folder, cost=Cost(60, 60), least_cores=1)
 
 
+def proxies(stage: str) -> Iterator[Job]:
+    """A short record behind each chain of the proxies whose files we ship."""
+    command = [PYTHON, "-B", "record", "kill_store_leader,pause_leader,pause_sync", "--proxies"]
+    paths = {"PYTHONPATH": f"{TESTS}:{SCRIPTS / 'kit'}"}
+    for chain in "nginx", "haproxy", "haproxy-oldest", "nginx,haproxy", "nginx,haproxy-oldest":
+        job = Job(stage, chain, [*command, chain], TESTS, paths, prints="^HOLDS")
+        yield replace(job, cost=Cost(100, 200), least_cores=3)
+
+
 def time_bounds(stage: str) -> Iterator[Job]:
     """Each ordeal of the fault check, judged by every promise, and the scripts that judge time."""
     halyard, check = TARGET / "release/halyard", TARGET / "release/examples/check"
@@ -229,6 +238,7 @@ SERVERS = ["binary", "python", "tools"]
 STAGES = {
     "known_issues": Stage(SERVERS, scripts),
     "interop": Stage(SERVERS, interop),
+    "proxies": Stage(SERVERS, proxies),
     "chart": Stage(SERVERS, pytests),
     "clients": Stage([*SERVERS, "node", "drivers"], pytests),
     "tests": rust_stage(["test_binaries"], "not binary(upgrade)"),
