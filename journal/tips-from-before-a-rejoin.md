@@ -68,7 +68,8 @@ that was reopened. None of the random test's 150 healed rooms had one, and fetch
 missed events, and in room versions 1 and 2, such a value stays on our server until its key is set again.
 
 A lying host can admit a ban, and add changes by the banned user that cite his earlier join. Those [replace nothing that we
-knew](bugs/federation/a-rejoin-host-lifts-a-ban-by-older-rights.md), but they can still set a key that had no value.
+knew](bugs/federation/a-rejoin-host-lifts-a-ban-by-older-rights.md), and [add no
+setting](bugs/federation/a-banned-moderator-set-a-new-key-at-a-rejoin.md), but they can still add a member.
 
 The stale tips that our events cited without a rejoin have another cause. In the one room that we traced, a peer took us to be out
 of the room and refused `get_missing_events`, so its event came on a claim, which ends no tip. Our user spoke within the second before the

@@ -40,6 +40,7 @@ mod seal;
 mod serve;
 mod shut_out;
 mod sides;
+mod skips;
 mod status;
 mod storage;
 #[cfg(feature = "testing")]

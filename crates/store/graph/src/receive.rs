@@ -256,8 +256,12 @@ impl Graph<'_> {
             (Some(state), _) => (state, Basis::Parents),
             (None, Some(given)) => {
                 ground.borrowed_after = borrows.then(|| self.note_outset(intake));
-                let claim =
-                    self.claim_of(pdu, given, !matches!(intake.source, Source::Backfill))?;
+                let is_news = !matches!(intake.source, Source::Backfill);
+                let mut claim = self.claim_of(pdu, given, is_news)?;
+                // A join's own state stays what other servers have: see `rejoin`.
+                if !matches!(intake.source, Source::RemoteJoin(_)) {
+                    claim.state = self.without_skips(claim.state)?;
+                }
                 (self.state_on_claim(ground.claim.insert(claim), &ground.lacked)?, Basis::Claim)
             }
             (None, None) => return unjudged(),

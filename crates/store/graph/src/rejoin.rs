@@ -10,19 +10,22 @@
 //!
 //! They end at once, unless the rejoin's state lacks a value of theirs that nothing has
 //! [overruled](overruled). Current state then *upholds* that value, and leaves out what it forbids. No
-//! event's own state has it, so nothing stays of it once the key is set again, or a descendant or the
-//! fetched history has ended the tip.
+//! event's own state has it, so it ends once the key is set again, or a descendant or the fetched
+//! history has ended the tip.
 
 mod overruled;
 #[cfg(test)]
 mod tests;
 mod unfounded;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halyard_model::{Added, Membership, Result};
 
-use self::unfounded::Unfounded;
+use self::unfounded::{Unfounded, has_line};
 use crate::{
     Doubt, EventNo, Graph, Node, SlotNo,
     graph::{HISTORY_VISIBILITY, POWER_LEVELS},
@@ -81,19 +84,23 @@ impl Graph<'_> {
         let current = self.head.current;
         let changes = self.forest.diff(current, resolved);
         self.resolutions.work += changes.len();
-        let known = changes.iter().filter(|it| (1..=rejoin.known).contains(&it.old));
-        rejoin.unfounded = self.unfounded(&rejoin, known.map(|it| it.key).collect());
+        rejoin.unfounded = self.unfounded(&rejoin, &changes);
         let (upheld, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(|slot| {
+            if slot.old == 0 {
+                return self.is_unfounded_setting(&rejoin, slot.new);
+            }
             let mut former = self.head.tips.range(..rejoin.join.no);
             let replaces = |new: Arc<Node>| self.check_as_news(&new, current).is_ok();
             former.any(|(_, state)| self.forest.get(*state, slot.key) == slot.old)
                 && self.node_if(slot.old).is_some_and(|old| self.takes_back(&rejoin, &old))
                 && !(slot.new > rejoin.join.no && replaces(self.node(slot.new)))
         });
-        if upheld.is_empty() {
+        let mut values = self.newer_rights(&rejoin, resolved, others.iter().map(|it| it.new));
+        values.extend(upheld.iter().map(|it| (it.key, it.old)));
+        if values.is_empty() {
             return resolved;
         }
-        let values = self.forest.with(State::EMPTY, upheld.iter().map(|it| (it.key, it.old)));
+        let values = self.forest.with(State::EMPTY, values);
         let forbidden =
             self.forbidden_by(values, others.iter().map(|it| it.new).collect(), &rejoin);
         let forbidden = others.into_iter().filter(|slot| forbidden.contains(&slot.new));
@@ -142,19 +149,21 @@ impl Graph<'_> {
     }
 
     /// Takes those values out of current state which we `knew`, and which the rejoin lacks with good
-    /// reason. Returns whether it lacks no others.
+    /// reason. Returns whether it lacks no others, and adds no unfounded setting.
     fn yield_to(&mut self, mut rejoin: Rejoin, knew: State) -> Result<bool> {
-        let changes = self.forest.diff(knew, rejoin.state).into_iter();
-        let mut taken_back = Vec::from_iter(changes.filter_map(|slot| self.node_if(slot.old)));
-        rejoin.unfounded =
-            self.unfounded(&rejoin, taken_back.iter().filter_map(|it| it.slot).collect());
+        let changes = self.forest.diff(knew, rejoin.state);
+        let mut taken_back =
+            Vec::from_iter(changes.iter().filter_map(|slot| self.node_if(slot.old)));
+        rejoin.unfounded = self.unfounded(&rejoin, &changes);
+        let adds =
+            changes.iter().any(|it| it.old == 0 && self.is_unfounded_setting(&rejoin, it.new));
         taken_back.retain(|it| self.takes_back(&rejoin, it));
         let overruled = self.overruled(&rejoin, knew, &taken_back)?;
         let slots = overruled.iter().filter(|it| self.is_current(it)).filter_map(|it| it.slot);
         let yielded = Vec::from_iter(slots.map(|it| (it, self.forest.get(rejoin.state, it))));
         self.head.current = self.forest.with(self.head.current, yielded);
         self.resolutions.unsettled = true;
-        Ok(overruled.len() == taken_back.len())
+        Ok(overruled.len() == taken_back.len() && !adds)
     }
 
     /// Whether a rejoin's state has neither this value nor a well-founded later one. Only a ban stands in the way of
@@ -171,10 +180,25 @@ impl Graph<'_> {
             && held.written_ms() >= value.written_ms();
         match value.pdu.membership {
             Some(it) if held.no == rejoin.join.no && it != Membership::Ban => false,
-            _ if rejoin.unfounded.events.contains(&held.no) && !rejoin.is_news(value) => true,
+            _ if rejoin.unfounded.events.contains(&held.no) && !self.is_news(rejoin, value) => true,
             None if value.slot != Some(POWER_LEVELS) => held.no != value.no && !is_later,
             _ => self.memberships_up_to(held).all(|earlier| earlier.no != value.no),
         }
+    }
+
+    /// Some of these `changes` may have come with the rejoin, and have been left out since. These are the memberships and
+    /// power levels that have been set meanwhile in place of what they cite. An upheld value ends so, but its successor
+    /// may well forbid the same.
+    fn newer_rights(
+        &self,
+        rejoin: &Rejoin,
+        resolved: State,
+        changes: impl Iterator<Item = EventNo>,
+    ) -> BTreeMap<SlotNo, EventNo> {
+        let left_out = changes.filter(|no| *no < rejoin.join.no).filter_map(|no| self.node_if(no));
+        let cited = left_out.flat_map(|it| self.auth_of(&it)).filter(|it| has_line(it));
+        let rights = cited.filter_map(|it| it.slot).map(|it| (it, self.forest.get(resolved, it)));
+        rights.filter(|(_, no)| *no > rejoin.join.no).collect()
     }
 
     /// What these `values` forbid among some `changes` and their auth chains. As in a resolution, a forbidden
@@ -189,7 +213,7 @@ impl Graph<'_> {
         while let Some(no) = changes.pop() {
             if no != 0 && no != rejoin.join.no && events.insert(no) {
                 let cited = self.auth_of(&self.node(no)).into_iter();
-                let open = cited.filter(|it| it.no > rejoin.known && !self.is_current(it));
+                let open = cited.filter(|it| self.is_news(rejoin, it) && !self.is_current(it));
                 changes.extend(open.map(|it| it.no));
             }
         }

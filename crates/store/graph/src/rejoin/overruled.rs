@@ -46,17 +46,31 @@ impl Graph<'_> {
         let theirs = Vec::from_iter(slots.map(|it| (it, self.forest.get(rejoin.state, it))));
         let older = self.forest.with(knew, rejoin.unfounded.older_rights.clone());
         let without = self.forest.with(older, theirs);
+        let [ours, without] = self.sides_before_skips(knew, without);
         let (mut lines, mut tried) = (Lines::new(), BTreeSet::new());
         for value in Vec::from_iter(left.iter().take(MAX_VALUES_EXAMINED).cloned()) {
             for (rival, slot) in self.rivals_of(&value, rejoin, knew, &mut lines) {
                 let is_open = left.iter().any(|it| it.no == value.no);
                 if is_open && tried.len() < MAX_RESOLUTIONS && tried.insert(rival) {
                     let side = self.forest.with(without, [(slot, rival)]);
-                    overruled.extend(self.take_losers(&mut left, rejoin, [knew, side])?);
+                    overruled.extend(self.take_losers(&mut left, rejoin, [ours, side])?);
                 }
             }
         }
         Ok(overruled)
+    }
+
+    /// All our users have left by now. Were such a leave in dispute, it would rank all that its user did
+    /// below the other side's changes. So neither side gets it.
+    fn sides_before_skips(&mut self, knew: State, theirs: State) -> [State; 2] {
+        let before = self.before_skips(knew, theirs);
+        let is_own_leave = |it: Arc<Node>| {
+            it.pdu.fields.state_key.as_deref() == Some(it.pdu.fields.sender.as_str())
+        };
+        let leaves = self.forest.diff(theirs, before).into_iter();
+        let leaves = leaves.filter(|it| self.at_slot(knew, it.key).is_some_and(is_own_leave));
+        let leaves = Vec::from_iter(leaves.map(|it| (it.key, it.new)));
+        [self.forest.with(knew, leaves), before]
     }
 
     /// Removes the values that a merge of two `sides` drops, unless the rejoin lacks their successors too.
@@ -92,7 +106,7 @@ impl Graph<'_> {
         }
         let rivals = later.into_iter().filter(|(no, slot)| {
             let event = self.node(*no);
-            rejoin.is_news(&event)
+            self.is_news(rejoin, &event)
                 && !event.is_waiting()
                 && (Some(*slot) == value.slot || self.forbids(&event, value))
         });

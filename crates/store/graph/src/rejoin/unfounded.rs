@@ -10,7 +10,10 @@ use std::{
 };
 
 use super::Rejoin;
-use crate::{EventNo, Graph, Node, SlotNo, graph::POWER_LEVELS, status::Verdict, storage::State};
+use crate::{
+    EventNo, Graph, Node, SlotNo, graph::POWER_LEVELS, status::Verdict, storage::State,
+    trie::Difference,
+};
 
 #[derive(Default)]
 pub(super) struct Unfounded {
@@ -19,16 +22,27 @@ pub(super) struct Unfounded {
     pub(super) older_rights: BTreeMap<SlotNo, EventNo>,
 }
 
-impl Rejoin {
-    /// Whether an event had not counted here.
-    pub(super) fn is_news(&self, event: &Node) -> bool {
-        event.no > self.known || event.verdict == Verdict::SoftFailed
-    }
-}
-
 impl Graph<'_> {
-    /// The unfounded events among a rejoin's values for these `slots`.
-    pub(super) fn unfounded(&mut self, rejoin: &Rejoin, slots: Vec<SlotNo>) -> Unfounded {
+    /// Whether an event had not counted here. To have been stored is not enough for one that gives rights,
+    /// since any member's server can have us fetch it.
+    pub(super) fn is_news(&self, rejoin: &Rejoin, event: &Node) -> bool {
+        let has_counted = || self.has_or_follows(self.head.current, event);
+        event.no > rejoin.known
+            || (has_line(event) || event.verdict == Verdict::SoftFailed) && !has_counted()
+    }
+
+    /// Whether a key that had no value must stay without this one. A new member is the host's to add.
+    pub(super) fn is_unfounded_setting(&self, rejoin: &Rejoin, value: EventNo) -> bool {
+        rejoin.unfounded.events.contains(&value) && self.node(value).pdu.membership.is_none()
+    }
+
+    /// The unfounded events among a rejoin's values for those `changes` that replace what we knew, or add a setting.
+    pub(super) fn unfounded(&mut self, rejoin: &Rejoin, changes: &[Difference]) -> Unfounded {
+        let is_in_question = |slot: &&Difference| match slot.old {
+            0 => self.node(slot.new).pdu.membership.is_none(),
+            old => old <= rejoin.known,
+        };
+        let slots = changes.iter().filter(is_in_question).map(|it| it.key).collect();
         let news = self.news_behind(rejoin, slots);
         self.resolutions.work += news.len();
         let mut cache = BTreeMap::new();
@@ -44,7 +58,9 @@ impl Graph<'_> {
                 let slot = cited.slot?;
                 let sound = heirs.get(&cited.no).cloned().or_else(|| admitted(slot));
                 sound.or_else(|| match failed.contains_key(&cited.no) {
-                    true => self.at_slot(self.head.current, slot).filter(|it| !rejoin.is_news(it)),
+                    true => {
+                        self.at_slot(self.head.current, slot).filter(|it| !self.is_news(rejoin, it))
+                    }
                     false => Some(cited.clone()),
                 })
             };
@@ -81,9 +97,8 @@ impl Graph<'_> {
 
     /// The last membership or power levels that we knew, of those which lead to a rejoin's value.
     fn last_admitted(&self, rejoin: &Rejoin, slot: SlotNo) -> Option<Arc<Node>> {
-        let held = self.at_slot(rejoin.state, slot)?;
-        let has_line = slot == POWER_LEVELS || held.pdu.membership.is_some();
-        has_line.then(|| self.memberships_up_to(held).find(|it| !rejoin.is_news(it)))?
+        let held = self.at_slot(rejoin.state, slot).filter(|it| has_line(it))?;
+        self.memberships_up_to(held).find(|it| !self.is_news(rejoin, it))
     }
 
     /// What is new among a rejoin's values for `slots`, their auth chains, and its values for the keys of those.
@@ -92,7 +107,7 @@ impl Graph<'_> {
         let mut open = Vec::from_iter(slots.into_iter().filter_map(held));
         let mut news = BTreeMap::new();
         while let Some(event) = open.pop() {
-            if rejoin.is_news(&event) && news.insert(event.no, event.clone()).is_none() {
+            if self.is_news(rejoin, &event) && news.insert(event.no, event.clone()).is_none() {
                 open.extend(held(POWER_LEVELS));
                 for cited in self.auth_of(&event) {
                     open.extend(cited.slot.and_then(held));
@@ -102,4 +117,9 @@ impl Graph<'_> {
         }
         news
     }
+}
+
+/// Whether an event cites the one that it replaces.
+pub(super) fn has_line(event: &Node) -> bool {
+    event.slot == Some(POWER_LEVELS) || event.pdu.membership.is_some()
 }

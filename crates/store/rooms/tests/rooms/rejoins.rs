@@ -1,5 +1,7 @@
 //! Rejoins of rooms that we last saw during a split, through honest hosts and through ones that leave things out.
 
+mod skips;
+
 use halyard_graph::testing::WholeState;
 use halyard_model::{StateKey, Visibility};
 use halyard_protocol::errands::JoinRoom;
@@ -16,6 +18,10 @@ const VERSIONS: [RoomVersionId; 5] = [V2, V6, V10, V11, V12];
 
 fn rule(sender: &str, rule: &str) -> Draft {
     setting(sender, "join_rules", json!({ "join_rule": rule }))
+}
+
+fn levels_key() -> StateKey {
+    StateKey::new("m.room.power_levels", "")
 }
 
 impl Scene {
@@ -434,5 +440,77 @@ fn honest_changes_by_a_user_whose_removal_we_knew_uphold_nothing() {
         let rejoin = scene.history.append(member(ANN, ANN, "join"));
         scene.receive(scene.history.join(&rejoin));
         assert_eq!(&scene.shown_state(), scene.history.state_after(&rejoin), "{case}");
+    }
+}
+
+/// Bob is banned, and promotes Dan by his earlier rights. We store that as an auth event, or at a first rejoin.
+#[test]
+fn power_levels_that_we_only_stored_give_a_host_no_power() {
+    for (version, is_twice, by) in iproduct!(VERSIONS, [false, true], [ADMIN, ANN]) {
+        let (mut scene, _) = Scene::moderated(version.clone());
+        scene.remote(scene.history.power_levels(ADMIN, &[(ANN, 60), (BOB, 50), (CARA, 50)]));
+        let earlier = scene.remote(member(DAN, DAN, "join"));
+        let ban = scene.remote(member(by, BOB, "ban"));
+        let known = scene.shown_state();
+        let levels = scene.history.power_levels(BOB, &[(ANN, 60), (CARA, 50), (DAN, 50)]);
+        let mut state = known.clone();
+        state.insert(levels_key(), scene.history.add(&[&earlier], levels));
+        let citing = scene.history.add_claiming(&[&ban], message(CARA, "hello"), state.clone());
+        if !is_twice {
+            let mut request = scene.claiming(&citing, &citing);
+            request.state_before.clear();
+            scene.receive(request);
+        }
+        scene.history.add_claiming(&[&ban], member(DAN, BOB, "leave"), state);
+        let (theirs, mut ours) = (scene.history.append(member(BOB, BOB, "join")), ban);
+        assert!(!scene.history.is_rejected(&theirs));
+        for _ in 0..=u8::from(is_twice) {
+            let leave = scene.history.add(&[&ours], member(ANN, ANN, "leave"));
+            scene.push(&[&leave]);
+            let mut state = scene.history.state_after(&theirs).clone();
+            state.insert(StateKey::member(ANN), leave.clone());
+            let withheld = scene.history.add_claiming(&[&leave], message(DAN, "withheld"), state);
+            ours = scene.history.add(&[&withheld], member(ANN, ANN, "join"));
+            scene.receive(scene.history.join(&ours));
+            for key in [StateKey::member(BOB), levels_key()] {
+                assert_eq!(scene.shown_state()[&key], known[&key], "{version}, twice {is_twice}");
+            }
+        }
+    }
+}
+
+#[test]
+fn what_an_upheld_demotion_left_out_stays_out_when_the_levels_are_set_again() {
+    for version in VERSIONS {
+        let (mut scene, _) = Scene::moderated(version.clone());
+        let fork = scene.remote(member(DAN, DAN, "join"));
+        scene.remote(scene.history.power_levels(ADMIN, &[(CARA, 50)]));
+        scene.remote(member(ANN, ANN, "leave"));
+        let mut known = scene.shown_state();
+        scene.history.add(&[&fork], setting(BOB, "topic", json!({"topic": "mine"})));
+        scene.history.append(member(BOB, DAN, "ban"));
+        let join = scene.history.append(member(BEN, BEN, "join"));
+        scene.receive(scene.history.join(&join));
+        let levels = scene.remote(scene.history.power_levels(ADMIN, &[(CARA, 40)]));
+        known.extend([(StateKey::member(BEN), join), (levels_key(), levels)]);
+        assert_eq!(scene.shown_state(), known, "version {version}");
+    }
+}
+
+#[test]
+fn a_banned_moderator_sets_no_new_key_through_a_rejoin() {
+    for version in VERSIONS {
+        let (mut scene, fork) = Scene::moderated(version.clone());
+        scene.remote(member(ADMIN, BOB, "ban"));
+        let leave = scene.remote(member(ANN, ANN, "leave"));
+        let mut known = scene.shown_state();
+        let policy =
+            scene.history.add(&[&fork], setting(BOB, "retention", json!({"max_lifetime": 1})));
+        let topic = scene.history.add(&[&leave], setting(CARA, "topic", json!({"topic": "new"})));
+        let join = scene.rejoin_with(StateKey::new("m.room.retention", ""), Some(policy)).unwrap();
+        known.extend([(StateKey::member(ANN), join), (StateKey::new("m.room.topic", ""), topic)]);
+        assert_eq!(scene.shown_state(), known, "version {version}");
+        scene.send(message(ANN, "back")).unwrap();
+        assert_eq!(scene.shown_state(), known, "version {version}");
     }
 }
