@@ -1,9 +1,9 @@
 //! Hashes and checks passwords with Argon2id. An imported account may bring a bcrypt or PBKDF2 hash instead.
 //!
 //! Each hash takes 19 MiB and tens of milliseconds, so it runs off the async threads, on at most
-//! half of the cores. A flood of logins is refused rather than left to starve sync.
+//! half of the cores. A flood of logins is refused rather than left to starve sync, and askers take turns.
 
-use std::{ops::RangeInclusive, sync::LazyLock, thread::available_parallelism};
+use std::{net::IpAddr, ops::RangeInclusive, sync::LazyLock, thread::available_parallelism};
 
 use argon2::{
     ARGON2ID_IDENT, Argon2, Params,
@@ -11,7 +11,9 @@ use argon2::{
 };
 use aws_lc_rs::pbkdf2;
 use base64::{Engine, engine::general_purpose::STANDARD};
+use halyard_budget::{Principal, principal};
 use halyard_model::{Error, Result};
+use halyard_runner::{Bounds, Places};
 use icu_normalizer::ComposingNormalizerBorrowed;
 use tokio::sync::Semaphore;
 
@@ -22,8 +24,19 @@ const MAX_ARGON2_KIB: u32 = 128 << 10;
 const MAX_ARGON2_PASSES: u32 = 8;
 
 static WAITING: Semaphore = Semaphore::const_new(512);
-static RUNNING: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(available_parallelism().map_or(1, usize::from).div_ceil(2)));
+static RUNNING: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(threads()));
+/// Only so many of one user's or address's are in line for a thread.
+static IN_LINE: LazyLock<Places<Option<Principal>>> =
+    LazyLock::new(|| Places::new(Bounds::each(threads())));
+
+fn threads() -> usize {
+    available_parallelism().map_or(1, usize::from).div_ceil(2)
+}
+
+/// For a request without a token, whose checks then take turns with other addresses'.
+pub fn ask_from(address: IpAddr) {
+    halyard_budget::answer_for(Principal::named(halyard_http::client_of(address)));
+}
 
 pub async fn hash(password: String) -> Result<String> {
     hash_with_salt(password, rand::random()).await
@@ -116,6 +129,7 @@ fn hash_now(password: &str, salt: u128) -> String {
 
 async fn with_permit<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
     let _place = WAITING.try_acquire().map_err(|_| Error::Overloaded { retry_after_ms: 2000 })?;
+    let _own = IN_LINE.take(principal()).await;
     let permit = RUNNING.acquire().await.expect("the semaphore is never closed");
     // The permit moves into the task, which runs on even if the client hangs up.
     let task = tokio::task::spawn_blocking(move || {
@@ -128,6 +142,26 @@ async fn with_permit<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stati
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn one_askers_many_checks_let_anothers_pass() {
+        let (resources, done) = (halyard_budget::Resources::default(), &std::cell::Cell::new(0));
+        let check = |asker: &'static str| {
+            resources.on_a_tab(async move {
+                halyard_budget::answer_for(Principal::named(asker));
+                with_permit(|| ()).await.unwrap();
+                done.replace(done.get() + 1)
+            })
+        };
+        let busy = RUNNING.acquire_many(threads() as u32).await;
+        let mut all = futures::future::join_all(["eve"; 400].into_iter().chain(["ann"]).map(check));
+        for _ in 0..50 {
+            assert!(futures::poll!(&mut all).is_pending());
+            tokio::task::yield_now().await;
+        }
+        drop(busy);
+        assert!(all.await[400] < 300);
+    }
 
     #[tokio::test]
     async fn only_the_same_password_matches_its_hash() {

@@ -192,6 +192,7 @@ pub async fn prove_by_password(
     password: &str,
 ) -> Result<Proof> {
     services.login_limiter.check_address(from)?;
+    passwords::ask_from(from);
     let proof = match as_address(name) {
         Some(address) => Some(address_logins::prove(services, from, &address, password).await?),
         None => prove_by_name(services, from, name, password).await?,

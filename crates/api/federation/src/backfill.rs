@@ -198,7 +198,7 @@ async fn ask<'a>(
 ) -> Result<Page<'a>> {
     let rules = rules_of(&admit(services, room, &server).await?)?;
     // Given back with the answer, since the page may wait long for another server.
-    let _permit = services.peers.fetch_permit(&server).await;
+    let _place = services.peers.place_to_fetch(&server, room).await;
     let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
     SILENT.insert(fetch.server.clone(), Instant::now());
     let events = request_page(&fetch, from.into()).await?;
@@ -222,7 +222,7 @@ async fn fill(
 ) -> Result<Vec<OwnedEventId>> {
     let mut events = events.clone();
     events.retain(|event| end.is_none_or(|end| precedes(event, end)));
-    let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
+    let _place = fetch.services.peers.place_to_fetch(&fetch.server, &fetch.room).await;
     let mut branch = Branch::behind(asked.iter().map(|id| (id.clone(), id.clone())).collect());
     if fetch.extend(&mut branch, events.clone()).await?.is_none() && end.is_none() {
         find_way_into(fetch, &mut branch, events, asked.into(), is_last_resort).await?;

@@ -5,12 +5,14 @@ use std::time::Duration;
 use anyhow::Context;
 use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{FutureExt, future::BoxFuture};
+use halyard_budget::{Principal, principal};
 use halyard_files::Turn;
 use halyard_http::sign_on::{Directory, Person};
 use halyard_model::{Error, Result};
 use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
+use halyard_runner::{Bounds, Places};
 use ldap3::{LdapConnAsync, LdapConnSettings, Scope, SearchEntry, ldap_escape};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 use url::Url;
 
 use crate::settings::{self, is_loopback, read_secret};
@@ -18,7 +20,7 @@ use crate::settings::{self, is_loopback, read_secret};
 /// Stands for the directory where a provider's id would.
 pub const PROVIDER_ID: &str = "ldap";
 const PATIENCE: Duration = Duration::from_secs(10);
-const CONNECTIONS_MAX: usize = 32;
+const CONNECTIONS: Bounds = Bounds { all: 32, each: 16, spare: 0 };
 /// A wrong password, and how some directories refuse an entry that is locked or disabled.
 const REFUSALS: [u32; 3] = [49, 19, 53];
 
@@ -41,7 +43,8 @@ pub struct Ldap {
     settings: settings::Ldap,
     url: Url,
     bind_password: Option<String>,
-    connections: Semaphore,
+    /// By the user or address that asks.
+    connections: Places<Option<Principal>>,
 }
 
 impl Ldap {
@@ -53,7 +56,7 @@ impl Ldap {
                 "bind_password_file",
                 settings.bind_password_file.as_deref(),
             )?,
-            connections: Semaphore::new(CONNECTIONS_MAX),
+            connections: Places::new(CONNECTIONS),
         })
     }
 
@@ -100,7 +103,7 @@ impl Ldap {
     /// The operator is told the cause, and the user is not.
     async fn reporting<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Result<T> {
         let in_turn = async {
-            let _connection = self.connections.acquire().await?;
+            let _connection = self.connections.take(principal()).await;
             Turn::take("sign-on", self.url.as_str()).await.unless_cut(work).await?
         };
         timeout(PATIENCE, in_turn).await.context("`url` does not answer").flatten().map_err(

@@ -23,7 +23,7 @@ mod running;
 mod shifts;
 mod tasks;
 
-pub use places::{Bounds, Place, Places};
+pub use places::{Bounds, Place, PlaceAt, Places, PlacesAt};
 pub use retry::{RETRY_PAUSE, back_off, persist};
 pub use shifts::in_shifts;
 pub use tasks::{Tasks, announce, run_tasks};

@@ -21,6 +21,11 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    /// For keys that take nothing from each other.
+    pub const fn each(each: usize) -> Self {
+        Self { all: usize::MAX, each, spare: 0 }
+    }
+
     fn allow(self, held: usize, taken: usize) -> bool {
         match held {
             0 => taken < self.all + self.spare,
@@ -86,6 +91,16 @@ impl<K: Key> Places<K> {
         given.await.expect("a waiter is dropped only once it has gone")
     }
 
+    /// `None` if it would have to wait.
+    pub fn try_take(&self, key: K) -> Option<Place<K>> {
+        let mut state = self.1.lock();
+        let held = state.shares.get(&key).map_or(0, |share| share.held);
+        self.0.allow(held, state.taken).then(|| {
+            state.change(&key, |share| share.held += 1);
+            Place(self.clone(), key)
+        })
+    }
+
     /// How many are held.
     pub fn taken(&self) -> usize {
         self.1.lock().taken
@@ -118,6 +133,48 @@ impl<K: Key> Drop for Place<K> {
     }
 }
 
+/// [`Places`] of their own at each server or gateway, for which those who ask there take turns.
+#[derive(Clone)]
+pub struct PlacesAt<At: Key, K: Key>(Bounds, Arc<Mutex<Sites<At, K>>>);
+
+/// Each with the number of those who hold a place there, or wait for one.
+type Sites<At, K> = HashMap<At, (Places<K>, usize)>;
+
+pub struct PlaceAt<At: Key, K: Key> {
+    all: PlacesAt<At, K>,
+    at: At,
+    place: Option<Place<K>>,
+}
+
+impl<At: Key, K: Key> PlacesAt<At, K> {
+    pub fn new(bounds: Bounds) -> Self {
+        Self(bounds, Arc::default())
+    }
+
+    pub async fn take(&self, at: At, key: K) -> PlaceAt<At, K> {
+        let places = {
+            let mut sites = self.1.lock();
+            let site = sites.entry(at.clone()).or_insert_with(|| (Places::new(self.0), 0));
+            site.1 += 1;
+            site.0.clone()
+        };
+        let mut taken = PlaceAt { all: self.clone(), at, place: None };
+        taken.place = Some(places.take(key).await);
+        taken
+    }
+}
+
+impl<At: Key, K: Key> Drop for PlaceAt<At, K> {
+    fn drop(&mut self) {
+        let mut sites = self.all.1.lock();
+        let users = &mut sites.get_mut(&self.at).expect("it has a user").1;
+        *users -= 1;
+        if *users == 0 {
+            sites.remove(&self.at);
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, future::join_all};
@@ -143,6 +200,16 @@ mod tests {
         assert!(!calls(100).is_empty());
         drop((hung, more));
         assert_eq!(calls(0).len(), 256);
+    }
+
+    #[test]
+    fn an_asker_who_hangs_at_a_server_holds_up_neither_others_there_nor_other_servers() {
+        let places = PlacesAt::new(Bounds { all: 4, each: 2, spare: 0 });
+        let take = |server, asker| places.take(server, asker).now_or_never();
+        let hung = Vec::from_iter((0..10).filter_map(|_| take("a", "eve")));
+        assert!(hung.len() == 2 && take("a", "ann").is_some() && take("b", "eve").is_some());
+        drop(hung);
+        assert!(places.1.lock().is_empty());
     }
 
     #[test]

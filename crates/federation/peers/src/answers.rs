@@ -59,6 +59,25 @@ pub fn success(server: &ServerName, reply: Response<Bytes>) -> Result<Response<B
     }
 }
 
+/// The refusal of a download whose file is still to come.
+pub fn not_yet_uploaded() -> Error {
+    Error::refused(504, NOT_YET_UPLOADED, "The file has not been uploaded yet")
+}
+
+const NOT_YET_UPLOADED: &str = "M_NOT_YET_UPLOADED";
+
+/// As [`failure`], for what may be a download.
+pub fn failed_download(server: &ServerName, reply: &Response<Bytes>) -> Error {
+    #[derive(Deserialize)]
+    struct Refusal {
+        errcode: String,
+    }
+    match object(reply.body()) {
+        Some(Refusal { errcode }) if errcode == NOT_YET_UPLOADED => not_yet_uploaded(),
+        _ => failure(server, reply),
+    }
+}
+
 /// The result may be shown to one of our clients, so the remote server cannot choose a status or
 /// a code that would log the client out.
 pub fn failure(server: &ServerName, reply: &Response<Bytes>) -> Error {

@@ -24,7 +24,7 @@ use std::{
 };
 
 pub use address::is_public;
-pub use answers::{Receipt, bad_answer};
+pub use answers::{Receipt, bad_answer, not_yet_uploaded};
 pub use clearance::Clearance;
 pub use dialer::{Dialer, Trust};
 pub use dns::{Dns, OperatorsNames, Srv, System as SystemDns};
@@ -38,20 +38,21 @@ use halyard_model::Error;
 use halyard_model::Result;
 pub use halyard_model::agreed_ms as now_ms;
 use halyard_protocol::server_policy::ServerPolicy;
-use halyard_runner::back_off;
+use halyard_runner::{Bounds, PlaceAt, PlacesAt, back_off};
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
 pub use keys::retire;
 pub use outage::Outage;
 use quick_cache::sync::Cache;
 pub use requests::{Download, by_size};
-use ruma::{OwnedServerName, ServerName};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
+use ruma::{OwnedRoomId, OwnedServerName, RoomId, ServerName};
+use tokio::sync::{Semaphore, broadcast};
 pub use transport::Limits;
 
 use crate::{keyring::Keyring, transport::Transport};
 
 const SERVERS_REMEMBERED: usize = 20_000;
-const FETCHES_AT_ONCE_A_SERVER: usize = 8;
+/// Of history, from one server.
+const FETCHES: Bounds = Bounds { all: 8, each: 4, spare: 0 };
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerSettings {
@@ -90,19 +91,11 @@ struct Shared {
     /// One permit a core for checking signatures in bulk.
     cores: Arc<Semaphore>,
     heard: broadcast::Sender<OwnedServerName>,
-    fetches: Cache<OwnedServerName, Arc<Fetches>>,
+    fetches: PlacesAt<OwnedServerName, OwnedRoomId>,
     policy: OnceLock<ReadPolicy>,
 }
 
 type ReadPolicy = Box<dyn Fn() -> BoxFuture<'static, Result<Arc<ServerPolicy>>> + Send + Sync>;
-
-struct Fetches(Arc<Semaphore>);
-
-impl Default for Fetches {
-    fn default() -> Self {
-        Self(Arc::new(Semaphore::new(FETCHES_AT_ONCE_A_SERVER)))
-    }
-}
 
 impl Peers {
     /// `archive` is normally the `Cluster`.
@@ -123,7 +116,7 @@ impl Peers {
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
             heard: broadcast::Sender::new(1024),
-            fetches: Cache::new(SERVERS_REMEMBERED),
+            fetches: PlacesAt::new(FETCHES),
             policy: OnceLock::new(),
         })))
     }
@@ -169,9 +162,13 @@ impl Peers {
         let _ = self.0.heard.send(server.clone());
     }
 
-    /// Waits for one of the few permits that each server has to make us fetch history from it.
-    pub async fn fetch_permit(&self, server: &ServerName) -> OwnedSemaphorePermit {
-        entry(&self.0.fetches, server).0.clone().acquire_owned().await.expect("never closed")
+    /// Waits for one of the few places that each server has to make us fetch history from it.
+    pub async fn place_to_fetch(
+        &self,
+        server: &ServerName,
+        room: &RoomId,
+    ) -> PlaceAt<OwnedServerName, OwnedRoomId> {
+        self.0.fetches.take(server.into(), room.into()).await
     }
 }
 

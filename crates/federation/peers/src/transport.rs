@@ -104,7 +104,12 @@ impl Transport {
         (method, uri, body): (Method, &str, Bytes),
         limits: Limits,
     ) -> Result<http::Response<Bytes>> {
-        let response = self.begin(identity, server, (method, uri, body), limits.time).await?;
+        let response = self.begin(identity, server, (method, uri, body), limits.time).await;
+        // Of anything but a file, that is an outage like any 504.
+        let response = response.map_err(|error| match error == answers::not_yet_uploaded() {
+            true => Error::unavailable(format!("{server} answered 504")),
+            false => error,
+        })?;
         answers::success(server, read_body(response, limits.response_bytes).await?)
     }
 
@@ -176,7 +181,7 @@ async fn successful(
     if response.status().is_success() {
         return Ok(response);
     }
-    Err(answers::failure(server, &read_body(response, REFUSAL_BYTES).await?))
+    Err(answers::failed_download(server, &read_body(response, REFUSAL_BYTES).await?))
 }
 
 fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>, SetupError> {

@@ -9,20 +9,18 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use halyard_model::Frontier;
+use halyard_model::{Frontier, PartitionId};
 use halyard_protocol::{Disorder, Stamp, accounts::AcknowledgeToDevice};
+use halyard_runner::{Bounds, Places};
 use parking_lot::Mutex;
 use ruma::{OwnedDeviceId, OwnedUserId};
 use rustc_hash::FxHashMap;
-use tokio::{
-    sync::{Notify, Semaphore},
-    time::sleep,
-};
+use tokio::{sync::Notify, time::sleep};
 
 use crate::{Backend, shared::Shared};
 
-/// Of those on their first way.
-const IN_FLIGHT: usize = 4096;
+/// Of those on their first way, by partition.
+const IN_FLIGHT: Bounds = Bounds { all: 6144, each: 4096, spare: 0 };
 /// Few, since the stores have just been short of time.
 const REPEATS_IN_FLIGHT: usize = 64;
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
@@ -31,7 +29,7 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
 type Stamped = (AcknowledgeToDevice, Stamp);
 
 pub struct Acknowledgements {
-    permits: Arc<Semaphore>,
+    places: Places<PartitionId>,
     owed: Mutex<FxHashMap<(OwnedUserId, OwnedDeviceId), (u64, Stamp)>>,
     has_grown: Notify,
 }
@@ -39,7 +37,7 @@ pub struct Acknowledgements {
 impl Default for Acknowledgements {
     fn default() -> Self {
         let (owed, has_grown) = Default::default();
-        Self { permits: Arc::new(Semaphore::new(IN_FLIGHT)), owed, has_grown }
+        Self { places: Places::new(IN_FLIGHT), owed, has_grown }
     }
 }
 
@@ -57,18 +55,24 @@ impl Acknowledgements {
 impl<B: Backend> Shared<B> {
     /// `fenced` must vouch for the device's token.
     pub fn acknowledge(self: &Arc<Self>, held: AcknowledgeToDevice, fenced: &Frontier) {
+        let partition = fenced.map.partition_of(held.user.as_str());
         let stamped = (held, Stamp::of_request(fenced));
-        let Ok(permit) = self.acknowledgements.permits.clone().try_acquire_owned() else {
+        let Some(place) = self.acknowledgements.places.try_take(partition) else {
             return self.acknowledgements.owe(stamped);
         };
         let shared = self.clone();
         tokio::spawn(async move {
             shared.store_or_owe(stamped).await;
-            drop(permit);
+            drop(place);
         });
     }
 
     async fn store_or_owe(&self, (held, stamp): Stamped) {
+        // It would keep a place that other partitions need.
+        let partition = self.published.now().map.partition_of(held.user.as_str());
+        if self.backend.is_down(partition) {
+            return self.acknowledgements.owe((held, stamp));
+        }
         if let Err(error) = self.backend.acknowledge(held.clone(), stamp).await
             && Disorder::of(&error).is_none()
         {

@@ -84,7 +84,7 @@ async fn fetch_whole(
         return Ok(());
     }
     let rules = rules_of(&admit(services, room, &server).await?)?;
-    let _permit = services.peers.fetch_permit(&server).await;
+    let _place = services.peers.place_to_fetch(&server, room).await;
     let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
     let copies = fetch.fetch_each(events.iter().take(MAX_REDACTIONS).cloned().collect()).await?;
     let copies = services.peers.check_events(room, &fetch.rules, copies).await.passed;

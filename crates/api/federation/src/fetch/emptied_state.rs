@@ -70,7 +70,7 @@ async fn ask(fetch: &Fetch<'_>, user: &UserId, wanted: &mut HashSet<OwnedEventId
         let request = get_room_state_ids::v1::Request::new(tip.clone(), room.clone());
         let ids = services.peers.send(server, request).await?.pdu_ids;
         if ids.iter().any(|id| wanted.contains(id)) {
-            let _permit = services.peers.fetch_permit(server).await;
+            let _place = services.peers.place_to_fetch(server, room).await;
             take(fetch.whole_state(&tip).await?, wanted, true).await?;
         }
     }

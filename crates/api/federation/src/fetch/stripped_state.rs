@@ -139,7 +139,7 @@ async fn restore_current_state(fetch: &Fetch<'_>, event: &EventId, only_acl: boo
     }
     let wanted =
         state.iter().map(|it| Key { kind: it.kind.clone(), state_key: it.state_key.clone() });
-    let _permit = services.peers.fetch_permit(server).await;
+    let _place = services.peers.place_to_fetch(server, room).await;
     let copies = copies_in_state(fetch, event, &wanted.collect()).await?;
     let copies = copies.into_iter().filter(|it| stripped.contains(&it.signed.id));
     offer_copies(services, room, copies.map(|it| it.signed).collect()).await

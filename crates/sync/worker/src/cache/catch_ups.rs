@@ -12,18 +12,14 @@ const fn shared(all: usize) -> Bounds {
     Bounds { all, each: all, spare: 0 }
 }
 
-const fn own(each: usize) -> Bounds {
-    Bounds { all: usize::MAX / 2, each, spare: 0 }
-}
-
 const CATCH_UPS: Bounds = shared(64);
 /// A few for each of hundreds of partitions, so that their batches fill.
 const RETURNS: Bounds = shared(1024);
-const OWN_CATCH_UPS: Bounds = own(16);
+const OWN_CATCH_UPS: Bounds = Bounds::each(16);
 /// The calls under way to one partition. More would only wait there.
 const CALLS: Bounds = shared(16);
 /// Of one partition.
-const OWN_READS: Bounds = own(128);
+const OWN_READS: Bounds = Bounds::each(128);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kind {
