@@ -67,6 +67,7 @@ async fn register(
         return Ok(register_for_bridge(&ctx, &token?, body).await?);
     }
     ctx.login_limiter.check_address(address)?;
+    passwords::ask_from(address);
     if let Some(response) = answer_earlier(&ctx, address, &body).await? {
         return Ok(response);
     }
@@ -138,6 +139,7 @@ pub async fn sign_up(
     registration_token: &str,
 ) -> Result<Proof> {
     services.login_limiter.check_address(address)?;
+    passwords::ask_from(address);
     let user = new_user_id(name, &services.server_name)?;
     if !services.read(IsAdmitted { token_hash: token_hash(registration_token), user }).await? {
         check_registration_possible(services).await?;
@@ -289,7 +291,11 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
     let query = FindRegistrationToken { token_hash, now_ts: now_ms() };
     match owning {
         Some(partition) => services.cluster.read_partition(&frontier, partition, query).await,
-        None => Ok(services.cluster.read_all(&frontier, query).await?.contains(&true)),
+        None => Ok(services
+            .cluster
+            .find_anywhere(&frontier, query, |it| it.then_some(()))
+            .await?
+            .is_some()),
     }
 }
 

@@ -88,8 +88,9 @@ async fn event(ctx: Ctx, request: Signed<event::Request>) -> ApiResult<event::Re
     let Signed { origin, body: event::Request { event_id, .. } } = request;
     let unknown = || Error::not_found(format!("There is no event {event_id}"));
     let frontier = ctx.feed.fresh().await?;
-    let rooms = ctx.cluster.read_all(&frontier, FindEvent { event: event_id.clone() }).await?;
-    let room = rooms.into_iter().flatten().next().ok_or_else(unknown)?;
+    let query = FindEvent { event: event_id.clone() };
+    let room =
+        ctx.cluster.find_anywhere(&frontier, query, |room| room).await?.ok_or_else(unknown)?;
     let found = walk(&ctx, origin, room, Walk::Event(event_id.clone())).await?;
     let pdu = raw(found.events).pop().ok_or_else(unknown)?;
     Ok(event::Response::new(ctx.server_name.clone(), MilliSecondsSinceUnixEpoch::now(), pdu))

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
@@ -306,6 +306,26 @@ impl Cluster {
     pub async fn read_all<Q: Query>(&self, frontier: &Frontier, query: Q) -> Result<Vec<Q::Reply>> {
         let ids = frontier.map.partition_ids();
         try_join_all(ids.map(|id| reads::read(&self.0.links, None, frontier, id, &query))).await
+    }
+
+    /// What any partition finds. Only to say that none does, it needs them all.
+    pub async fn find_anywhere<Q: Query, T>(
+        &self,
+        frontier: &Frontier,
+        query: Q,
+        found: impl Fn(Q::Reply) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let read = |id| reads::read(&self.0.links, None, frontier, id, &query);
+        let mut replies = FuturesUnordered::from_iter(frontier.map.partition_ids().map(read));
+        let mut nothing = Ok(None);
+        while let Some(reply) = replies.next().await {
+            match reply.map(&found) {
+                Ok(None) => {}
+                Err(error) => nothing = Err(error),
+                some => return some,
+            }
+        }
+        nothing
     }
 
     /// The bodies of commits that the log has ordered, with `None` for each large one. Concurrent
