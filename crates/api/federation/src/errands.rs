@@ -143,9 +143,9 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
     // It is asleep by the next attempt, and a sweep finds it when it wakes.
     let until_asleep = task.period_at(age).map(|_| AWAKE_FOR);
     match task {
-        Task::Judge => open.judge_again(Awaits::Answer).await?,
-        Task::Refetch => open.judge_again(Awaits::History).await?,
-        Task::Enter => open.judge_again(Awaits::Entry).await?,
+        Task::Judge => open.judge_again(Awaits::Answer, pace).await?,
+        Task::Refetch => open.judge_again(Awaits::History, pace).await?,
+        Task::Enter => open.judge_again(Awaits::Entry, pace).await?,
         Task::AwaitKeys => {
             let usual = pace.rest;
             pace.rest += unchecked::rest(watch.began.elapsed());
@@ -193,10 +193,14 @@ struct Open<'a> {
 }
 
 impl Open<'_> {
-    async fn judge_again(&self, awaits: Awaits) -> Result<()> {
+    async fn judge_again(&self, awaits: Awaits, pace: &mut Pace) -> Result<()> {
         let origin = ServerName::parse(&self.errand.subject).map_err(Error::invalid_param)?;
         let tray = Tray::new(&self.errand.room, &origin, awaits);
-        inbox::judge_again(self.ctx, tray, self.held.load.items).await
+        let pass = inbox::judge_again(self.ctx, tray, self.held.load.items).await?;
+        if pass == inbox::Pass::BehindHandshake {
+            pace.rest = SHORTEST_PAUSE;
+        }
+        Ok(())
     }
 
     /// `task` returns the items that are left.

@@ -1,4 +1,4 @@
-//! Runs one of our users' [handshakes](halyard_protocol::handshakes), or waits for those of a room.
+//! Runs one of our users' [handshakes](halyard_protocol::handshakes), or looks at those of a room.
 //!
 //! No wall clock is read here. A worker that is wrongly taken for dead loses its handshake, which an
 //! errand then [finishes or undoes](crate::unsent), so a wrong guess costs only time.
@@ -18,7 +18,7 @@ use halyard_protocol::{
 use ruma::{OwnedUserId, RoomId, UserId};
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long anyone waits for a handshake whose worker is still at it.
+/// How long a request waits for an errand's leave.
 const WAIT: Duration = Duration::from_secs(10);
 /// A worker that does not answer for this long has its handshake taken over.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -56,7 +56,9 @@ impl<'a> Handshake<'a> {
             BeginHandshake { id: id.clone(), cause, worker: services.cluster.name().into() };
         let (handshake, started) = (Self { services, id }, Instant::now());
         while let Begun::Behind { id, worker } = services.cluster.write(begin.clone()).await? {
-            take_over_if_dropped(services, id, worker).await?;
+            if !take_over_if_dropped(services, id, worker).await? {
+                sleep(POLL).await;
+            }
             if cause == Cause::Errand || started.elapsed() > WAIT {
                 return Err(Error::unavailable("another change of membership is on its way"));
             }
@@ -87,8 +89,12 @@ impl Drop for Handshake<'_> {
     }
 }
 
-/// Otherwise it lets a moment pass.
-async fn take_over_if_dropped(services: &Services, id: HandshakeId, worker: String) -> Result<()> {
+/// Says whether it did.
+async fn take_over_if_dropped(
+    services: &Services,
+    id: HandshakeId,
+    worker: String,
+) -> Result<bool> {
     let is_running = async {
         while let Some(node) = services.cluster.map().nodes.get(&worker) {
             match services.cluster.call_node(&node.address, IsRunning(id.number)).await {
@@ -99,13 +105,12 @@ async fn take_over_if_dropped(services: &Services, id: HandshakeId, worker: Stri
         false
     };
     if timeout(PATIENCE, is_running).await.unwrap_or(false) {
-        sleep(POLL).await;
-        return Ok(());
+        return Ok(false);
     }
-    services.cluster.write(TakeOverHandshake { id }).await
+    services.cluster.write(TakeOverHandshake { id }).await.map(|()| true)
 }
 
-pub enum Awaited {
+pub enum Handshakes {
     /// These users' handshakes were abandoned after their hosts may have had them.
     Ended {
         abandoned: Vec<OwnedUserId>,
@@ -113,9 +118,14 @@ pub enum Awaited {
     StillRunning,
 }
 
-/// Waits a while for the handshakes that a room's users have asked for.
-pub async fn await_handshakes(services: &Services, room: &RoomId) -> Result<Awaited> {
-    let started = Instant::now();
+/// Whether one of the room's users has asked for a handshake, and nobody has seen that end.
+pub async fn is_any_asked_for(services: &Services, room: &RoomId) -> Result<bool> {
+    let all = services.read(ReadHandshakes { room: room.into() }).await?;
+    Ok(all.iter().any(|it| matches!(it.1, HandshakeState::Running { cause: Cause::Request, .. })))
+}
+
+/// Takes over those of them that their workers have dropped. It does not wait for the others.
+pub async fn take_over_dropped(services: &Services, room: &RoomId) -> Result<Handshakes> {
     loop {
         let (mut looks, mut abandoned) = (Vec::new(), Vec::new());
         for (id, state) in services.read(ReadHandshakes { room: room.into() }).await? {
@@ -128,11 +138,10 @@ pub async fn await_handshakes(services: &Services, room: &RoomId) -> Result<Awai
             }
         }
         if looks.is_empty() {
-            return Ok(Awaited::Ended { abandoned });
+            return Ok(Handshakes::Ended { abandoned });
         }
-        if started.elapsed() > WAIT {
-            return Ok(Awaited::StillRunning);
+        if try_join_all(looks).await?.contains(&false) {
+            return Ok(Handshakes::StillRunning);
         }
-        try_join_all(looks).await?;
     }
 }

@@ -18,6 +18,7 @@ use ruma::{OwnedServerName, RoomId};
 use serde_json::value::RawValue;
 
 use crate::{
+    handshake::take_over_dropped,
     judge::{Unplaced, Verdicts, judge},
     refusals::unless_refused,
     room::admit,
@@ -51,6 +52,11 @@ pub async fn judge_or_park(
         }
         Err(error) => return Err(error),
     };
+    if unplaced.is_behind_handshake {
+        // The handshake may bring another ACL. And a knock's answer is for a room that we do not enter.
+        let tray = Tray::new(room, origin, Awaits::Answer);
+        return park(ctx, Park { tray, events: all(), is_quiet: false }).await.and(Ok(verdicts));
+    }
     for (awaits, events) in by_tray(unplaced, all) {
         keep(ctx, Park { tray: Tray::new(room, origin, awaits), events, is_quiet: false }).await?;
     }
@@ -76,29 +82,49 @@ async fn keep(ctx: &Ctx, command: Park) -> Result<()> {
     if events.is_empty() || *awaits == Awaits::Answer && !is_admitted(ctx, room, origin).await? {
         return Ok(());
     }
-    // A server that is over its quota is put off, and so keeps the events itself.
+    park(ctx, command).await
+}
+
+/// A server that is over its quota is put off, and so keeps the events itself.
+async fn park(ctx: &Ctx, command: Park) -> Result<()> {
     ctx.cluster.write(command).await.map_err(Error::unavailable)
 }
 
 /// Goes once through the first `count` events of a tray, as if their server had sent them again.
-pub async fn judge_again(ctx: &Ctx, tray: Tray, count: u64) -> Result<()> {
+/// It stops at those that a handshake keeps back.
+pub async fn judge_again(ctx: &Ctx, tray: Tray, count: u64) -> Result<Pass> {
     let (mut from, mut judged) = (0, 0);
     while judged < count {
         let page = ctx.read(ReadTray { tray: tray.clone(), from }).await?;
         let Some((last, _)) = page.last() else { break };
         (from, judged) = (last + 1, judged + page.len() as u64);
         let judging = paid_by(Some(Payer::server(&tray.origin)), judge_page(ctx, &tray, page));
-        if let Err(error) = judging.await {
-            tracing::debug!(?tray, %error, "another server's events are still waiting in the inbound queue");
+        match judging.await {
+            Ok(Pass::Whole) => {}
+            Ok(Pass::BehindHandshake) => {
+                return take_over_dropped(ctx, &tray.room).await.map(|_| Pass::BehindHandshake);
+            }
+            Err(error) => {
+                tracing::debug!(?tray, %error, "another server's events are still waiting in the inbound queue")
+            }
         }
     }
-    Ok(())
+    Ok(Pass::Whole)
 }
 
-async fn judge_page(ctx: &Ctx, tray: &Tray, mut page: Vec<(u64, Json)>) -> Result<()> {
+#[derive(PartialEq)]
+pub enum Pass {
+    Whole,
+    BehindHandshake,
+}
+
+async fn judge_page(ctx: &Ctx, tray: &Tray, mut page: Vec<(u64, Json)>) -> Result<Pass> {
     let events = Vec::from_iter(page.iter().map(|(_, event)| event.clone()));
     let raw = events.iter().map(Json::to_raw).collect();
     let (_, unplaced) = judge(ctx, &tray.origin, &tray.room, raw).await?;
+    if unplaced.is_behind_handshake {
+        return Ok(Pass::BehindHandshake);
+    }
     for (awaits, mut waiting) in by_tray(unplaced, || events.clone()) {
         let stays = awaits == tray.awaits;
         if stays {
@@ -109,8 +135,8 @@ async fn judge_page(ctx: &Ctx, tray: &Tray, mut page: Vec<(u64, Json)>) -> Resul
         keep(ctx, Park { tray, events: waiting, is_quiet: stays }).await?;
     }
     if page.is_empty() {
-        return Ok(());
+        return Ok(Pass::Whole);
     }
     let events = page.iter().map(|(place, event)| (*place, Hint::of(event.as_str()))).collect();
-    ctx.cluster.write(Unpark { tray: tray.clone(), events }).await
+    ctx.cluster.write(Unpark { tray: tray.clone(), events }).await.map(|()| Pass::Whole)
 }

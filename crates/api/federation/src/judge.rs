@@ -24,7 +24,7 @@ use crate::{
     backfill::backfill,
     branch::Branch,
     fetch::{Fetch, Rejected, removed_user, stripped_state::mend_state},
-    handshake::{Awaited, await_handshakes},
+    handshake::is_any_asked_for,
     invites::receive_withdrawal,
     originals::restore_originals,
     refusals::unless_refused,
@@ -51,6 +51,8 @@ pub struct Unplaced {
     pub unfetched: Vec<Json>,
     /// We had no member in the room, so any of the events may fare better after a join.
     pub is_outside: bool,
+    /// None was judged, since they may follow a join or a knock that one of our users is still making.
+    pub is_behind_handshake: bool,
 }
 
 /// For when events would have let a user of ours into a blocked room. See [`crate::outside`].
@@ -63,21 +65,8 @@ pub fn has_taken_events(room: &RoomId) -> bool {
     VERSIONS.get(room).is_some()
 }
 
-/// If we do not know the room, this waits a while for any join of it.
-pub async fn version_of(services: &Services, room: &RoomId) -> Result<Option<RoomVersionId>> {
-    match VERSIONS.get(room) {
-        Some(version) => Ok(Some(version)),
-        None => read_version(services, room).await,
-    }
-}
-
 async fn read_version(services: &Services, room: &RoomId) -> Result<Option<RoomVersionId>> {
-    let read = || services.read(ReadRoomVersion { room: room.into() });
-    if let Some(version) = read().await? {
-        return Ok(Some(version));
-    }
-    await_handshakes(services, room).await?;
-    read().await
+    services.read(ReadRoomVersion { room: room.into() }).await
 }
 
 pub async fn judge(
@@ -86,8 +75,20 @@ pub async fn judge(
     room: &RoomId,
     events: Vec<Box<RawValue>>,
 ) -> Result<(Verdicts, Unplaced)> {
+    let mut version = VERSIONS.get(room);
+    if version.is_none() {
+        version = read_version(ctx, room).await?;
+    }
+    if version.is_none() {
+        if is_any_asked_for(ctx, room).await? {
+            let unplaced = Unplaced { is_behind_handshake: true, ..Unplaced::default() };
+            return Ok((Verdicts::new(), unplaced));
+        }
+        // One may just have ended.
+        version = read_version(ctx, room).await?;
+    }
     // Without the room's version, its events have no ids to report on.
-    let Some(version) = version_of(ctx, room).await? else {
+    let Some(version) = version else {
         return Ok((Verdicts::new(), Unplaced { is_outside: true, ..Unplaced::default() }));
     };
     let room = room.to_owned();
@@ -107,6 +108,7 @@ pub async fn judge(
     let hosted = hosted.map(|event| event.signed.id.clone()).collect();
     let rejected =
         match commit(ctx, origin, room.clone(), version, checked.passed, &mut unplaced).await {
+            Ok(_) if unplaced.is_behind_handshake => return Ok((Verdicts::new(), unplaced)),
             Ok(rejected) => rejected,
             Err(error) if error.is_refusal() => {
                 if error == Block::refusal() {
@@ -202,8 +204,9 @@ async fn commit(
         return Ok(rejected);
     }
     // The events may follow a join that is about to be committed, and then lack nothing.
-    if let Awaited::StillRunning = await_handshakes(ctx, &room).await? {
-        return Err(Error::unavailable(format!("still joining {room}")));
+    if is_any_asked_for(ctx, &room).await? {
+        unplaced.is_behind_handshake = true;
+        return Ok(Vec::new());
     }
     fetch_and_commit(ctx, origin, room, version, events, unplaced).await
 }
@@ -235,12 +238,12 @@ async fn fetch_and_commit(
     if let Ok(filled) = timeout(MAX_ABSENCE_TIME, fill_absence(ctx, &room, &events)).await {
         filled?;
     }
-    let permit = ctx.peers.fetch_permit(origin).await;
+    let place = ctx.peers.place_to_fetch(origin, &room).await;
     let (services, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
     let in_room = room.clone();
     // A long fetch outlives the sender's patience. Its next try then finds the work done.
     let fetching = tokio::spawn(halyard_cluster::paid_by(halyard_cluster::payer(), async move {
-        let _permit = permit;
+        let _place = place;
         let fetch = Fetch { services: &services, server, room: in_room, rules, is_news: true };
         fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
     }));

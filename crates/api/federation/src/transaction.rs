@@ -13,7 +13,7 @@ use serde_json::value::RawValue;
 use crate::{
     edus::{self, ForRooms, RoomEdus},
     inbox::judge_or_park,
-    judge::{Verdicts, has_taken_events, version_of},
+    judge::{Verdicts, has_taken_events},
 };
 
 /// A transaction's contents, or a part of them.
@@ -72,8 +72,7 @@ async fn into_room(
     room: OwnedRoomId,
     Part { events, has_state, edus }: Part,
 ) -> Result<Verdicts> {
-    // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them. A
-    // room that is not known may be one that we are still joining.
+    // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them.
     let edus_follow = has_state || !has_taken_events(&room);
     let before = if has_state && edus.is_some() { Some(ctx.feed.fresh().await?) } else { None };
     let taking_events = async {
@@ -84,7 +83,6 @@ async fn into_room(
     };
     let taking_edus = async {
         let Some(edus) = edus else { return Ok(()) };
-        version_of(ctx, &room).await?;
         let frontier = ctx.feed.fresh().await?;
         let admit = AdmitServer { room: room.clone(), server: origin.clone() };
         match ctx.cluster.read(&frontier, admit).await {

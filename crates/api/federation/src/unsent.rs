@@ -13,7 +13,7 @@ use ruma::{EventId, RoomId, ServerName, UserId};
 
 use crate::{
     guest::{Guest, own_leave},
-    handshake::{Awaited, await_handshakes},
+    handshake::{Handshakes, take_over_dropped},
     invites::{Prepared, invite, invitee, offer, prepare, withdraw},
     refusals::unless_refused,
     room::{is_resident, member_event},
@@ -71,7 +71,7 @@ pub async fn leave_again(
     owed: Vec<OwedLeave>,
     age: Duration,
 ) -> Result<Vec<OwedLeave>> {
-    let Awaited::Ended { abandoned } = await_handshakes(services, room).await? else {
+    let Handshakes::Ended { abandoned } = take_over_dropped(services, room).await? else {
         return Ok(owed);
     };
     let draft = own_leave(user);

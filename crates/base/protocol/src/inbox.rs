@@ -17,7 +17,7 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Awaits {
-    /// A key, or a server that is out of reach.
+    /// A key, a server that is out of reach, or the end of one of our users' handshakes.
     Answer,
     /// Parents or state that the sender has refused us.
     History,

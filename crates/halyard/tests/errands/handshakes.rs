@@ -1,7 +1,5 @@
 //! A join or a knock that was begun is finished or undone, and loses nothing that comes meanwhile.
 
-use std::pin::pin;
-
 use halyard_sim::kill;
 use nix::{sys::signal::Signal, unistd::Pid};
 
@@ -36,15 +34,52 @@ async fn a_receipt_that_comes_during_our_join_is_kept() -> Result<()> {
     let held = s.host.hold_answer("/send_join/");
     let meanwhile = async {
         let answer = held.await?;
-        let mut sending = pin!(s.host.transaction(Vec::new(), vec![edu]));
-        let early = timeout(Duration::from_secs(1), &mut sending).await;
-        ensure!(early.is_err(), "it was answered before the join had ended");
+        let sent = s.host.transaction(Vec::new(), vec![edu]).await;
         drop(answer);
-        sending.await
+        sent
     };
     tokio::try_join!(s.join(), meanwhile)?;
-    assert!(s.shows_receipt().await?);
+    until("the receipt", async || s.shows_receipt().await).await
+}
+
+/// Until a transaction is answered, its server sends nothing for any room.
+#[tokio::test]
+async fn events_that_come_during_a_join_or_a_rejoin_are_answered_before_it_and_kept() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    for user in ["@dan:host.test", "@eve:host.test"] {
+        let held = s.host.hold_answer("/send_join/");
+        let meanwhile = async {
+            let answer = held.await?;
+            let join = s.host.build(&s.room, Draft::join(user)).await?;
+            let sent = s.host.deliver(&s.room, &[join]).await;
+            drop(answer);
+            sent
+        };
+        tokio::try_join!(s.join(), meanwhile)?;
+        s.until_joined(user).await?;
+        s.ann.post(&format!("/rooms/{}/leave", escape(&s.room)), json!({})).await?;
+        s.until_host_has_ann_as("leave").await?;
+    }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_refusal_that_overtakes_the_answer_to_a_knock_is_answered_and_kept() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.host.build(&s.room, Draft::join_rule(MOD, "knock")).await?;
+    let held = s.host.hold_answer("/send_knock/");
+    let meanwhile = async {
+        let answer = held.await?;
+        let kick = s.host.build(&s.room, Draft::member(MOD, &s.ann.user_id, "leave")).await?;
+        let sent = s.host.deliver(&s.room, &[kick]).await;
+        drop(answer);
+        sent
+    };
+    let knock = format!("/knock/{}?via=host.test", escape(&s.room));
+    tokio::try_join!(s.ann.post(&knock, json!({})), meanwhile)?;
+    let has_ended = async || Ok(s.ann.get("/sync").await?["rooms"]["knock"][&s.room].is_null());
+    until("the refusal", has_ended).await
 }
 
 #[tokio::test]

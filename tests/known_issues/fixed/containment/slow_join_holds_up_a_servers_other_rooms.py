@@ -1,10 +1,13 @@
 """One user's slow join does not delay what that room's server sends to our other users.
 
-The answer to Bob's join is held back. Ann writes in that room, and then to Bea, who must get it within 5 s. With `--control` it is
-not held.
+The answer to Bob's join is held back. Ann writes in that room and to Bea by turns, and Bea must get ten messages before Bob's join
+gives up. With `--timed` each must come within 2 s, and with `--control` the answer is not held.
 """
 
+# Timed: --timed
+
 import asyncio
+import sys
 
 from cases import CONTROL, run
 from fed import Call, arrives, join, network, try_join
@@ -26,12 +29,15 @@ async def case() -> str | None:
         net.after.append(hold)
         joining = asyncio.create_task(try_join(bob, room, "far.test"))
         await asked.wait()
-        await say(ann, room, "welcome")
-        await asyncio.sleep(0.5)
-        has_come = await arrives(bea, chat, await say(ann, chat, "hello"), 5)
+        for nth in range(10):
+            welcome = await say(ann, room, f"welcome {nth}")
+            await asyncio.sleep(0.2)
+            has_come = await arrives(bea, chat, await say(ann, chat, f"hello {nth}"), 2 if "--timed" in sys.argv else 60)
+            if not has_come or (joining.done() and not CONTROL):
+                return "Bea's message waits for Bob's join"
         released.set()
-        await joining
-        return None if has_come else "Bea's message waits for Bob's join"
+        (await joining).ok("the join")
+        return None if await arrives(bob, room, welcome, 60) else "Bob lacks what was said during his join"
 
 
 run(case)
