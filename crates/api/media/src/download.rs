@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_budget::{charge, leave_gate, memory_for};
 use halyard_http::{ApiResult, Asker, Client, Ctx, JsonReply, Routes, Signed, WithAsker};
 use halyard_model::{Error, Result};
+use halyard_peers::not_yet_uploaded;
 use halyard_protocol::files::{FileKey, Mark, ReadMarks};
 use ruma::{
     ServerName, UserId,
@@ -175,18 +176,25 @@ impl Media {
         (id, wait): Wanted,
         size: Option<Size>,
     ) -> ApiResult<File> {
-        // What follows waits on other machines, and has permits of its own.
+        // What follows waits on other machines, and has places of its own.
         leave_gate();
         let id = MediaId::parse(id)?;
         let (key, began) = (FileKey::new(server, &id.to_string()), Instant::now());
         require_shown(ctx, &key).await?;
-        let file = match server == ctx.server_name {
-            true => self.own_when_uploaded(asker.name(), &id, size, wait).await?,
-            false => {
-                ctx.peers.admit(server).await?;
-                self.remote.get(&ctx.peers, server, id, size, wait).await?
+        let look = || async {
+            if server == ctx.server_name {
+                return match self.own(asker.name(), &id, size).await {
+                    Err(error) if error == no_such_file() && id.is_reserved() => {
+                        Err(not_yet_uploaded())
+                    }
+                    outcome => outcome,
+                };
             }
+            ctx.peers.admit(server).await?;
+            let key = (server.to_owned(), id.clone(), size);
+            self.remote.get(&ctx.peers, asker.name(), key, began).await
         };
+        let file = self.when_uploaded(asker.name(), wait, look).await?;
         charge(memory_for(file.held_bytes)).await?;
         // It may have waited for an upload, another server, a thumbnail or memory.
         if began.elapsed() >= PAUSES[0] {
@@ -196,25 +204,24 @@ impl Media {
         Ok(file)
     }
 
-    /// The upload may go to any worker, so this one looks in the store until the file is there.
-    async fn own_when_uploaded(
+    /// Looks until the file is there. The upload may go to any worker, or to another server, where a
+    /// request that waited would keep one of that server's few places.
+    async fn when_uploaded<Look: Future<Output = Result<File>>>(
         &self,
         asker: &str,
-        id: &MediaId,
-        size: Option<Size>,
         wait: Duration,
+        look: impl Fn() -> Look,
     ) -> Result<File> {
         let (deadline, mut pause) = (Instant::now() + wait.min(LONGEST_WAIT), PAUSES[0]);
-        let mut permit = None;
+        let mut place = None;
         loop {
-            match self.own(asker, id, size).await {
-                Err(error) if error == no_such_file() && id.is_reserved() => {}
+            match look().await {
+                Err(error) if error == not_yet_uploaded() => {}
                 outcome => return outcome,
             }
-            permit = permit.or_else(|| self.waiters.try_take(asker));
-            if permit.is_none() || Instant::now() >= deadline {
-                let message = "The file has not been uploaded yet";
-                return Err(Error::refused(504, "M_NOT_YET_UPLOADED", message));
+            place = place.or_else(|| self.waiters.try_take(asker));
+            if place.is_none() || Instant::now() >= deadline {
+                return Err(not_yet_uploaded());
             }
             sleep_until(deadline.min(Instant::now() + pause)).await;
             pause = PAUSES[1].min(2 * pause);

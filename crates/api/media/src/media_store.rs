@@ -144,7 +144,7 @@ impl MediaStore {
     ) -> Result<T> {
         if self.folder().is_some() {
             // It keeps its thread when its caller leaves, and so must keep its permit.
-            let permit = wait_for(self.threads.clone()).await?;
+            let permit = wait_for(self.threads.clone().acquire_owned()).await?;
             let work = work(self.clone()).map(|outcome| (outcome, permit).0);
             return tokio::spawn(work).await.map_err(failed)?;
         }

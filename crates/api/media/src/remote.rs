@@ -7,26 +7,30 @@ use std::time::Duration;
 use bytes::Bytes;
 use halyard_budget::Budget;
 use halyard_model::{Error, Result};
-use halyard_peers::{Download, Peers, bad_answer};
+use halyard_peers::{Download, Peers, bad_answer, not_yet_uploaded};
+use halyard_runner::{Bounds, Places, PlacesAt};
 use http::HeaderValue;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use ruma::{OwnedServerName, ServerName};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Size,
     file::{File, Label, MediaId},
     intake,
     multipart::{self, Part},
-    permits::{PATIENCE, Permits},
+    permits::{PATIENCE, wait_for},
 };
 
 const KEPT_BYTES: u64 = 128 << 20;
 /// An entry's key and label, and the lines around a file in an answer.
 const OVERHEAD_BYTES: u64 = 4 << 10;
-const FETCHES_AT_ONCE_A_SERVER: usize = 4;
+/// From one server, by asker.
+const FETCHES: Bounds = Bounds { all: 8, each: 4, spare: 8 };
 const LONGEST_WAIT: Duration = Duration::from_secs(150);
-/// The spec's default.
-const LONGEST_WAIT_FOR_UPLOAD: Duration = Duration::from_secs(20);
+/// However many wait for a file, its server is asked only so often.
+const ASKED_EVERY: Duration = Duration::from_millis(500);
+const AWAITED_REMEMBERED: usize = 4096;
 const FETCHES_BYTES: u32 = 256 << 20;
 
 type Key = (OwnedServerName, MediaId, Option<Size>);
@@ -43,7 +47,11 @@ impl Weighter<Key, (Label, Bytes)> for ByLength {
 pub struct Remote {
     most_bytes: u64,
     kept: Cache<Key, (Label, Bytes), ByLength>,
-    servers: Permits,
+    /// Files that were still to come, with when we asked and when we were told.
+    awaited: Cache<Key, (Instant, Instant)>,
+    /// Taken before a fetch is shared, so that nobody waits behind another's own fetches.
+    own: Places<(OwnedServerName, String)>,
+    servers: PlacesAt<OwnedServerName, String>,
     fetches: Budget,
 }
 
@@ -55,38 +63,42 @@ impl Remote {
         let options = options.build().expect("both capacities are set");
         let kept = Cache::with_options(options, ByLength, Default::default(), Default::default());
         let fetches = Budget::new(FETCHES_BYTES, PATIENCE);
-        Self { most_bytes, kept, servers: Permits::new(FETCHES_AT_ONCE_A_SERVER), fetches }
+        let (own, servers) = (Places::new(Bounds::each(FETCHES.each)), PlacesAt::new(FETCHES));
+        Self { most_bytes, kept, awaited: Cache::new(AWAITED_REMEMBERED), own, servers, fetches }
     }
 
-    /// All who ask at once share one fetch. `wait` is how long that server is to wait for a file that is
-    /// still being uploaded.
-    pub async fn get(
-        &self,
-        peers: &Peers,
-        server: &ServerName,
-        id: MediaId,
-        size: Option<Size>,
-        wait: Duration,
-    ) -> Result<File> {
-        let key = (server.to_owned(), id, size);
-        let fetching = self.kept.get_or_insert_async(&key, self.fetch(peers, &key, wait));
+    /// All who ask at once share one fetch. It does not wait for a file that is still to come.
+    /// `began` is when the asker's request did.
+    pub async fn get(&self, peers: &Peers, asker: &str, key: Key, began: Instant) -> Result<File> {
+        if let Some((label, bytes)) = self.kept.get(&key) {
+            return Ok(File::whole(label, bytes));
+        }
+        let server = &key.0;
+        let _own = wait_for(self.own.take((server.clone(), asker.into()))).await?;
+        let fetch =
+            async {
+                if self.awaited.get(&key).is_some_and(|(asked, answered)| {
+                    asked >= began && answered.elapsed() < ASKED_EVERY
+                }) {
+                    return Err(not_yet_uploaded());
+                }
+                let _place = wait_for(self.servers.take(server.clone(), asker.into())).await?;
+                let (asked_at, fetched) = (Instant::now(), self.fetch(peers, &key).await);
+                if fetched.as_ref().is_err_and(|error| *error == not_yet_uploaded()) {
+                    self.awaited.insert(key.clone(), (asked_at, Instant::now()));
+                }
+                fetched
+            };
         // If one fetch fails, the next who waits tries again, and so on down the line.
-        let fetched = tokio::time::timeout(LONGEST_WAIT, fetching).await;
+        let fetched = timeout(LONGEST_WAIT, self.kept.get_or_insert_async(&key, fetch)).await;
         let (label, bytes) = fetched.map_err(|_| bad_answer(format!("{server} is too slow")))??;
         Ok(File::whole(label, bytes))
     }
 
-    async fn fetch(
-        &self,
-        peers: &Peers,
-        (server, id, size): &Key,
-        wait: Duration,
-    ) -> Result<(Label, Bytes)> {
-        let _permit = self.servers.take(server.as_str()).await?;
-        let wait = format!("timeout_ms={}", wait.min(LONGEST_WAIT_FOR_UPLOAD).as_millis());
+    async fn fetch(&self, peers: &Peers, (server, id, size): &Key) -> Result<(Label, Bytes)> {
         let (kind, query) = match size {
-            None => ("download", format!("?{wait}")),
-            Some(size) => ("thumbnail", format!("{}&animated=false&{wait}", size.query())),
+            None => ("download", "?timeout_ms=0".into()),
+            Some(size) => ("thumbnail", format!("{}&animated=false&timeout_ms=0", size.query())),
         };
         let uri = format!("/_matrix/federation/v1/media/{kind}/{id}{query}");
         let answer = match peers.download(server, &uri).await {

@@ -3,43 +3,39 @@
 //! The decoding is done by a child process. A decoder that crashes or hangs on some picture then
 //! costs one thumbnail, and its memory goes when it ends.
 
-use std::{
-    io, os::unix::process::ExitStatusExt, path::PathBuf, process::Stdio, sync::Arc, time::Duration,
-};
+use std::{io, os::unix::process::ExitStatusExt, path::PathBuf, process::Stdio, time::Duration};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
 use halyard_model::{Error, Result};
+use halyard_runner::{Bounds, Places};
 use quick_cache::sync::Cache;
 use rustix::process::Signal;
-use tokio::{
-    io::AsyncWriteExt, process::Command, sync::Semaphore, task::spawn_blocking, time::timeout,
-};
+use tokio::{io::AsyncWriteExt, process::Command, task::spawn_blocking, time::timeout};
 
 use crate::{
     Size,
     download::no_such_file,
     file::{File, Label, MediaId},
     media_store::{self, MediaStore},
-    permits::{Permits, wait_for},
+    permits::wait_for,
     picture::{MOST_MEMORY_BYTES, MOST_PIXELS, TOO_MANY_PIXELS, is_picture},
 };
 
-const CHILDREN_AT_ONCE: usize = 2;
+const CHILDREN: Bounds = Bounds { all: 2, each: 1, spare: 0 };
 const LONGEST_TIME: Duration = Duration::from_secs(60);
 const REFUSALS_REMEMBERED: usize = 10_000;
 
 pub struct Thumbnails {
-    askers: Permits,
-    children: Arc<Semaphore>,
+    /// By asker.
+    children: Places<String>,
     /// Those that cannot be made, and why. One size may need more memory than another.
     refused: Cache<(MediaId, Size), Error>,
 }
 
 impl Thumbnails {
     pub fn new() -> Self {
-        let children = Arc::new(Semaphore::new(CHILDREN_AT_ONCE));
-        Self { askers: Permits::new(1), children, refused: Cache::new(REFUSALS_REMEMBERED) }
+        Self { children: Places::new(CHILDREN), refused: Cache::new(REFUSALS_REMEMBERED) }
     }
 
     pub async fn make(
@@ -49,7 +45,7 @@ impl Thumbnails {
         id: &MediaId,
         size: Size,
     ) -> Result<File> {
-        let _permits = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
+        let _place = wait_for(self.children.take(asker.into())).await?;
         if let Some(refusal) = self.refused.get(&(id.clone(), size)) {
             return Err(refusal);
         }
@@ -70,7 +66,7 @@ impl Thumbnails {
 
     /// Of a picture that is not stored.
     pub async fn shrink(&self, asker: &str, original: File, size: Size) -> Result<(Label, Bytes)> {
-        let _permits = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
+        let _place = wait_for(self.children.take(asker.into())).await?;
         shrink_in_time(original, size).await
     }
 }

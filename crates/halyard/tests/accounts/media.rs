@@ -312,7 +312,7 @@ async fn a_file_that_is_no_picture_has_no_huge_thumbnail_either() -> Result<()> 
 }
 
 #[tokio::test]
-async fn another_server_is_told_how_long_to_wait_and_not_to_animate() -> Result<()> {
+async fn another_server_is_told_neither_to_wait_nor_to_animate() -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let mut launch = configured(Topology::Serve, &[]);
     launch.flags.push(format!("--peer=echo.test=http://{}", listener.local_addr()?));
@@ -324,11 +324,8 @@ async fn another_server_is_told_how_long_to_wait_and_not_to_animate() -> Result<
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(echo)).into_future());
     let stage = Stage::launch(launch).await?;
     for (path, told) in [
-        ("download/echo.test/a?timeout_ms=5", "timeout_ms=5"),
-        (
-            "thumbnail/echo.test/a?width=9&height=9&timeout_ms=99000",
-            "animated=false&timeout_ms=20000",
-        ),
+        ("download/echo.test/a?timeout_ms=5", "timeout_ms=0"),
+        ("thumbnail/echo.test/a?width=9&height=9&timeout_ms=99000", "animated=false&timeout_ms=0"),
     ] {
         let query = stage.fetch(path).await?.text().await?;
         assert!(query.ends_with(told), "{path}: {query}");
