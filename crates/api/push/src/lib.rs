@@ -17,6 +17,7 @@ mod badge;
 mod choosing;
 mod cursors;
 mod endpoints;
+mod gateways;
 mod judge;
 mod pusher;
 mod reader;

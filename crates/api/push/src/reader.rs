@@ -3,7 +3,13 @@
 //! Each question goes to the worker's cache, and to the stores if that cannot tell: for a backlog, for
 //! a user whom it does not hold, and before the finalize.
 
-use std::{borrow::Cow, collections::HashSet, convert::identity, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    collections::HashSet,
+    convert::identity,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use halyard_answer::{Settings, Viewer};
 use halyard_model::{
@@ -38,6 +44,8 @@ pub struct Watched {
 pub struct Reader<'a> {
     pub shared: &'a Shared,
     pub watcher: &'a Arc<Watcher>,
+    /// The pusher's last call took long, and then failed.
+    pub has_hung: AtomicBool,
     recipient: Option<(Recipient, OwnedSemaphorePermit)>,
     follow_at: Instant,
     /// The records up to here have been taken from the registry.
@@ -67,6 +75,7 @@ impl<'a> Reader<'a> {
         let mut reader = Self {
             shared,
             watcher,
+            has_hung: AtomicBool::new(false),
             recipient: None,
             follow_at: Instant::now(),
             noted,

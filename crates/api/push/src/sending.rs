@@ -3,7 +3,11 @@
 //! Just before each call, the pusher, the rules and the event are looked at again as of a fence. So the
 //! call heeds every removal, setting and logout. One that is held up after that has its [`Clearance`] renewed.
 
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::try_join_all};
 use halyard_budget::contain;
@@ -22,6 +26,8 @@ use crate::{
 
 /// A notification that has failed for so long is passed over, if its gateway takes mere counts.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// A call that fails after so long has hung.
+const HUNG_AFTER: Duration = Duration::from_secs(2);
 pub const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(600);
 
 /// How the notifications of one turn have ended.
@@ -167,7 +173,9 @@ impl Turn<'_> {
                 count("withheld");
                 return Ok(Some((target, Outcome::Dropped)));
             }
-            let take_place = || shared.sending.take(target.url.clone());
+            let room = notification.about.as_ref().map(|scene| &*scene.room);
+            let take_place =
+                || shared.gateways.take(&target.url, room, reader.has_hung.load(Relaxed));
             let Some(_place) = awaited.take().or_else(|| take_place().now_or_never()) else {
                 awaited = Some(take_place().await);
                 continue;
@@ -207,7 +215,8 @@ impl Turn<'_> {
             return Some(Outcome::Dropped);
         };
         let answer = self.reader.shared.ctx.peers.notify_gateway(&target.url, &body, clearance);
-        let answer = answer.await.transpose()?;
+        let (began, answer) = (Instant::now(), answer.await.transpose()?);
+        self.reader.has_hung.store(answer.is_err() && began.elapsed() >= HUNG_AFTER, Relaxed);
         count(if answer.is_ok() { "sent" } else { "failed" });
         Some(match answer {
             Ok(answer) => {

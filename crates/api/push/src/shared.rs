@@ -21,6 +21,7 @@ use ruma::{OwnedUserId, UserId};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::{
+    gateways::Gateways,
     judge::Rules,
     pusher,
     recall::Recall,
@@ -32,7 +33,6 @@ use crate::{
 const READING: Bounds = Bounds { all: 64, each: 16, spare: 256 };
 const JUDGING: Bounds = Bounds { all: 16, each: 1, spare: 0 };
 const JUDGING_SLOWLY: Bounds = Bounds { all: 4, each: 1, spare: 0 };
-const SENDING: Bounds = Bounds { all: 512, each: 256, spare: 128 };
 /// The users whom the worker follows for their pushers. Any others are read from the stores.
 const MOST_FOLLOWED: usize = 50_000;
 /// The wait after the cluster itself failed to answer.
@@ -49,8 +49,7 @@ pub struct Shared {
     pub judging: Places<OwnedUserId>,
     /// For work that has turned out to be slow.
     pub judging_slowly: Places<OwnedUserId>,
-    /// By the gateway's URL.
-    pub sending: Places<String>,
+    pub gateways: Gateways,
     pub followed: Arc<Semaphore>,
     has_pushers: Notify,
     /// Some pusher has a cursor to store.
@@ -68,7 +67,7 @@ pub fn start(ctx: Ctx) {
         reading: Places::new(READING),
         judging: Places::new(JUDGING),
         judging_slowly: Places::new(JUDGING_SLOWLY),
-        sending: Places::new(SENDING),
+        gateways: Gateways::default(),
         followed: Arc::new(Semaphore::new(MOST_FOLLOWED)),
         has_pushers: Notify::new(),
         has_progress: Notify::new(),

@@ -1,9 +1,13 @@
 """When a gateway's calls hang, other pushers do not wait (push.md).
 
-The calls for 1,000 users' pushers hang. Ann's, to the same gateway, must come within 3 s. With `--control` those calls fail at once.
+The calls for 1,000 users' pushers hang. Ann's, to the same gateway, must come before it has been called for them all, and with `--timed`
+within 2 s. With `--control` those calls fail at once.
 """
 
+# Timed: --timed
+
 import asyncio
+import sys
 
 from aiohttp import web
 from bridge_kit import Gateway, listening, soon
@@ -15,11 +19,14 @@ from waiting import imported, numbered
 
 
 class Hanging(Gateway):
-    served = ""
+    def __init__(self) -> None:
+        super().__init__()
+        self.served, self.hung = "", set[str]()
 
     async def take(self, call: web.Request) -> web.Response:
-        if (await call.json())["notification"]["devices"][0]["pushkey"] == self.served:
+        if (key := (await call.json())["notification"]["devices"][0]["pushkey"]) == self.served:
             return await super().take(call)
+        self.hung.add(key)
         await asyncio.sleep(0 if CONTROL else 20)
         return web.json_response({}, status=503)
 
@@ -38,10 +45,10 @@ async def case() -> str | None:
 
         assert await is_pushed(60)
         await say(bob, lobby, "hello, all")
-        for _ in range(5):
-            await asyncio.sleep(2)
-            if not await is_pushed(3):
-                return "Ann's push takes over 3 s"
+        assert await soon(lambda: len(gateway.hung) >= 100, 60)
+        await asyncio.sleep(2)
+        if not await is_pushed(2 if "--timed" in sys.argv else 90) or (len(gateway.hung) > 900 and not CONTROL):
+            return f"Ann's push waits behind the calls of {len(gateway.hung)} others"
     return None
 
 
