@@ -11,7 +11,8 @@
 //! keep cutting each other off.
 //!
 //! Anybody can name any number of hosts that hang. So an asker's requests to hosts that answered the last
-//! time count as those of an asker of their own.
+//! time count as those of an asker of their own. And of its requests to new hosts, the first few of each
+//! [cause](Claim::cause) go before all others.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -27,6 +28,8 @@ const SLOW: Duration = Duration::from_secs(2);
 const LONGEST_EXPECTED: Duration = Duration::from_secs(64);
 /// A request lets quicker ones pass for so many times as long as it is expected to take.
 const GIVES_WAY: u32 = 10;
+/// Of one cause's requests that wait or are under way.
+const FIRST_OF_A_CAUSE: usize = 16;
 const HOSTS_REMEMBERED: usize = 50_000;
 
 pub type Id = u64;
@@ -34,6 +37,8 @@ pub type Id = u64;
 #[derive(Clone, Copy)]
 pub struct Claim {
     pub asker: u64,
+    /// The user or room on whose behalf a background task asks.
+    pub cause: Option<u64>,
     pub host: u64,
     pub files: usize,
 }
@@ -50,8 +55,14 @@ struct Request<T> {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    Waiting { due: Instant },
+    Waiting { due: Due },
     Begun { at: Instant, is_cut: bool },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    First,
+    At(Instant),
 }
 
 #[derive(Default)]
@@ -59,7 +70,7 @@ struct Asker {
     held: usize,
     /// Its place among those who hold as many.
     turn: u64,
-    waiting: BTreeSet<(Instant, Id)>,
+    waiting: BTreeSet<(Due, Id)>,
     begun: BTreeSet<(Instant, Id)>,
 }
 
@@ -69,6 +80,8 @@ pub struct Ledger<T> {
     held: usize,
     requests: HashMap<Id, Request<T>>,
     askers: HashMap<u64, Asker>,
+    /// How many requests to new hosts each cause has.
+    causes: HashMap<u64, usize>,
     /// The askers who wait, by what they hold and then by their turn.
     line: BTreeMap<(usize, u64), u64>,
     /// How long a host last took, by asker too, so that nobody can give it a bad name with others. Those
@@ -80,9 +93,9 @@ pub struct Ledger<T> {
 
 impl<T> Ledger<T> {
     pub fn new(margin: usize) -> Self {
-        let (held, requests, askers, line, counter) = Default::default();
+        let (held, requests, askers, causes, line, counter) = Default::default();
         let [unanswered, answered] = [HOSTS_REMEMBERED; 2].map(Cache::new);
-        Self { margin, held, requests, askers, line, unanswered, answered, counter }
+        Self { margin, held, requests, askers, causes, line, unanswered, answered, counter }
     }
 
     pub fn held(&self) -> usize {
@@ -96,9 +109,17 @@ impl<T> Ledger<T> {
     pub fn enter(&mut self, mut claim: Claim, handle: T, now: Instant) -> Id {
         let key = (claim.asker, claim.host);
         let answered = self.answered.get(&key).inspect(|_| claim.asker = !claim.asker);
-        let expected = answered.or(self.unanswered.get(&key)).map_or(SHORTEST_TURN, |it| *it);
+        let took = answered.or(self.unanswered.get(&key)).copied();
+        let expected = took.unwrap_or(SHORTEST_TURN);
+        claim.cause.take_if(|_| took.is_some());
+        let is_first = claim.cause.is_some_and(|cause| {
+            let count = self.causes.entry(cause).or_default();
+            *count += 1;
+            *count <= FIRST_OF_A_CAUSE
+        });
         self.counter += 1;
-        let (id, due) = (self.counter, now + expected * GIVES_WAY);
+        let id = self.counter;
+        let due = if is_first { Due::First } else { Due::At(now + expected * GIVES_WAY) };
         self.requests.insert(
             id,
             Request {
@@ -132,6 +153,11 @@ impl<T> Ledger<T> {
         else {
             return;
         };
+        if let Some(cause) = claim.cause
+            && let Some(count @ 2..) = self.causes.remove(&cause)
+        {
+            self.causes.insert(cause, count - 1);
+        }
         match stage {
             Stage::Waiting { due } => {
                 self.change(claim.asker, |it| _ = it.waiting.remove(&(due, id)))

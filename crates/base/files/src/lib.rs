@@ -10,5 +10,5 @@ mod outgoing;
 mod shares;
 
 pub use incoming::{Link, Visit, most_clients, serve_clients};
-pub use outgoing::{Idle, Turn};
+pub use outgoing::{Idle, Turn, on_behalf_of};
 pub use shares::{Shares, shares};

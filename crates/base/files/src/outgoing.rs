@@ -3,7 +3,7 @@
 use std::{
     any::Any,
     collections::{BTreeMap, BTreeSet},
-    hash::{BuildHasher, RandomState},
+    hash::{BuildHasher, Hash, RandomState},
     io,
     sync::{
         Arc, LazyLock,
@@ -39,6 +39,18 @@ static STATE: LazyLock<Mutex<State>> = LazyLock::new(|| {
 });
 static NAMES: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 static BORROWED: AtomicUsize = AtomicUsize::new(0);
+
+tokio::task_local! {
+    static CAUSE: Option<u64>;
+}
+
+/// For background work. The hosts that one user or room makes it ask then hold up no other's.
+pub fn on_behalf_of<F: Future>(
+    cause: Option<impl Hash>,
+    work: F,
+) -> impl Future<Output = F::Output> {
+    CAUSE.scope(cause.map(|it| NAMES.hash_one(it)), work)
+}
 
 /// A connection between two requests. Dropping it closes it at once.
 pub trait Idle: Any + Send {
@@ -100,7 +112,8 @@ impl Turn {
 
     fn enter(purpose: &'static str, origin: &str) -> Self {
         let asker = NAMES.hash_one(halyard_budget::principal().ok_or(purpose));
-        let claim = Claim { asker, host: NAMES.hash_one(origin), files: FILES_TO_CONNECT };
+        let cause = CAUSE.try_get().ok().flatten();
+        let claim = Claim { asker, cause, host: NAMES.hash_one(origin), files: FILES_TO_CONNECT };
         let (signals, mut state) = (Signals::default(), STATE.lock());
         let id = state.ledger.enter(claim, signals.clone(), Instant::now());
         state.deal();

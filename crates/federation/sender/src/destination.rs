@@ -14,6 +14,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
+use halyard_files::on_behalf_of;
 use halyard_model::{CommitNo, Error, Frontier, PartitionId, Result};
 use halyard_peers::{Clearance, Receipt, now_ms};
 use halyard_protocol::{
@@ -457,10 +458,8 @@ impl Destination {
         let (peers, server) = (&sender.peers, &self.server);
         for _ in 0..tries {
             sender.pace.take_turn().await;
-            let (error, is_final) = match peers
-                .send_transaction(server, id, payloads, clearance)
-                .await
-            {
+            let sending = peers.send_transaction(server, id, payloads, clearance);
+            let (error, is_final) = match on_behalf_of(author_of(payloads), sending).await {
                 Ok(Receipt::Taken) => {
                     sender.reachabilities.note_success(server);
                     return Ok(Some(Outcome::Done));
@@ -513,6 +512,17 @@ impl Destination {
 struct Failing {
     since: Option<Instant>,
     suspicion: Suspicion,
+}
+
+/// The user whose event, message or keys come first.
+fn author_of(payloads: &[Payload]) -> Option<String> {
+    let author = match payloads.first()? {
+        Payload::Pdu(event) => event.get("sender").text(),
+        Payload::Edu(edu) => {
+            ["sender", "user_id"].iter().find_map(|name| edu.get("content").get(name).text())
+        }
+    };
+    author.map(Into::into)
 }
 
 fn held_of(Transaction { payloads, held, .. }: &Transaction) -> &[Payload] {

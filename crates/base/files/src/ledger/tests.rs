@@ -28,7 +28,7 @@ fn play(asks: &[Ask], until_ms: u64) -> Vec<(Option<u64>, usize)> {
             asking.extend((*asked_ms == ms).then_some(nth));
         }
         for nth in asking {
-            let claim = Claim { asker: asks[nth].0, host: nth as u64, files: 1 };
+            let claim = Claim { asker: asks[nth].0, cause: None, host: nth as u64, files: 1 };
             ids[nth] = ledger.enter(claim, nth, now);
         }
         ledger.deal(FILES, now, |&nth| ends[nth] = Some(ms + asks[nth].2));
@@ -82,7 +82,9 @@ fn slow_hosts_do_not_keep_cutting_each_other_off() {
 #[test]
 fn borrowed_files_come_back() {
     let (now, mut ledger) = (Instant::now(), Ledger::new(0));
-    (0..100).for_each(|host| _ = ledger.enter(Claim { asker: 1, host, files: 1 }, (), now));
+    (0..100).for_each(|host| {
+        _ = ledger.enter(Claim { asker: 1, cause: None, host, files: 1 }, (), now)
+    });
     ledger.deal(100, now, |()| {});
     let mut cuts = 0;
     for _ in 0..2 {
@@ -94,7 +96,8 @@ fn borrowed_files_come_back() {
 #[test]
 fn a_slow_host_that_has_answered_is_not_held_up_by_any_number_of_new_ones() {
     let (start, mut ledger) = (Instant::now(), Ledger::new(FILES / 8));
-    let (claim, at) = (|host| Claim { asker: 1, host, files: 1 }, |s| start + SHORTEST_TURN * s);
+    let (claim, at) =
+        (|host| Claim { asker: 1, cause: None, host, files: 1 }, |s| start + SHORTEST_TURN * s);
     let first = ledger.enter(claim(0), 0, at(0));
     ledger.deal(FILES, at(0), |_| {});
     ledger.note_answer(first);
@@ -106,4 +109,20 @@ fn a_slow_host_that_has_answered_is_not_held_up_by_any_number_of_new_ones() {
     ledger.deal(FILES, at(3), |host| begun.push(*host));
     ledger.make_room(FILES, at(6), |host| cut.push(*host));
     assert!(begun == [0] && !cut.is_empty() && !cut.contains(&0));
+}
+
+#[test]
+fn a_new_host_does_not_wait_among_the_hung_ones_that_another_user_has_named() {
+    let (start, mut ledger) = (Instant::now(), Ledger::new(FILES / 8));
+    let claim = |cause, host| Claim { asker: 1, cause: Some(cause), host, files: 1 };
+    let mut ids = Vec::from_iter((0..3000).map(|host| ledger.enter(claim(1, host), host, start)));
+    ledger.deal(FILES, start, |_| {});
+    let (now, mut cut, mut begun) = (start + 30 * SHORTEST_TURN, Vec::new(), Vec::new());
+    ids.push(ledger.enter(claim(2, 3000), 3000, now));
+    ledger.make_room(FILES, now, |host| cut.push(*host));
+    cut.iter().for_each(|&host| ledger.leave(ids[host as usize], now));
+    ledger.deal(FILES, now, |host| begun.push(*host));
+    assert_eq!(begun.first(), Some(&3000));
+    ids.into_iter().for_each(|id| ledger.leave(id, now));
+    assert!(ledger.causes.is_empty());
 }
