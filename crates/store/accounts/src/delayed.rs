@@ -39,8 +39,9 @@ const CALL_MEMBERS: [&str; 4] = [
     "org.matrix.msc4143.rtc.member",
 ];
 const FINAL_KEPT: usize = 100;
-/// For one that waits behind another. It is announced as soon as that is final.
-const ASK_AGAIN_MS: u64 = 1000;
+/// For one that waits behind another. It is [announced](announce_first) as soon as it is first, so this
+/// only covers a clock that went back.
+const ASK_AGAIN_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct AnnounceDelayed(DelayId);
@@ -141,8 +142,12 @@ fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
     }
     in_order(txn, &id)?;
     unmark(txn, &id);
+    let was_due = delayed.due_ts() <= agreed_ms();
     let restarted = Delayed { since_ts: agreed_ms().max(delayed.since_ts), ..delayed };
     DELAYED.without_undo().put(txn, (&id.user, &id.name), &restarted);
+    if was_due {
+        announce_first(txn, &id.user, &restarted.room);
+    }
     Ok(())
 }
 
@@ -181,7 +186,8 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
             return Ok(Claim::Over(outcome));
         }
         Stage::Scheduled
-            if first_in_line(txn, &id.user, &delayed.room).is_none_or(|it| it != id) =>
+            if is_plainly_behind(txn, &id.user, &delayed)
+                || first_in_line(txn, &id.user, &delayed.room).is_none_or(|it| it != id) =>
         {
             return Ok(Claim::Early { by_ms: ASK_AGAIN_MS });
         }
@@ -222,17 +228,39 @@ fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
     let is_one_aside = line.iter().any(|row| INVITES_ASIDE.contains(rows, (user, &row.key.1)));
     let (user, name) = line
         .into_iter()
-        .filter(|row| !is_one_aside || ![MEMBER, "m.room.power_levels"].contains(&&*row.value.kind))
+        .filter(|row| !is_one_aside || !bears_on_invites(&row.value))
         .min_by_key(|row| (row.value.due_ts(), row.value.stage == Stage::Scheduled, row.commit))?
         .key;
     Some(DelayId { user, name })
 }
 
+fn bears_on_invites(delayed: &Delayed) -> bool {
+    [MEMBER, "m.room.power_levels"].contains(&&*delayed.kind)
+}
+
+/// Spares most of a long line the reading of it all.
+fn is_plainly_behind(rows: &Rows, user: &UserId, own: &Delayed) -> bool {
+    DELAYED.scan(rows, (user,)).map(|row| row.value).any(|it| {
+        it.room == own.room
+            && it.due_ts() < own.due_ts()
+            && !matches!(it.stage, Stage::Final { .. })
+            && !bears_on_invites(&it)
+    })
+}
+
+/// For every commit that may make another event the first in its line.
+fn announce_first(txn: &mut Txn, user: &UserId, room: &RoomId) {
+    if let Some(first) = first_in_line(txn, user, room) {
+        txn.enqueue(&AnnounceDelayed(first));
+    }
+}
+
 fn set_aside(txn: &mut Txn, SetInviteAside { id }: SetInviteAside) -> Result<()> {
-    let key = (&id.user, &id.name);
-    let is_news = find(txn, &id)?.stage == Stage::Claimed && !INVITES_ASIDE.contains(txn, key);
+    let (key, delayed) = ((&id.user, &id.name), find(txn, &id)?);
+    let is_news = delayed.stage == Stage::Claimed && !INVITES_ASIDE.contains(txn, key);
     if is_news {
         INVITES_ASIDE.put(txn, key, &());
+        announce_first(txn, &id.user, &delayed.room);
     }
     Ok(())
 }
@@ -270,9 +298,7 @@ fn finalise(txn: &mut Txn, id: DelayId, delayed: Delayed, outcome: Outcome) {
     unmark(txn, &id);
     let ended = Delayed { stage: Stage::Final { ts: agreed_ms(), outcome }, ..delayed };
     DELAYED.put(txn, key, &ended);
-    if let Some(next) = first_in_line(txn, &id.user, &ended.room) {
-        txn.enqueue(&AnnounceDelayed(next));
-    }
+    announce_first(txn, &id.user, &ended.room);
     release(txn, id);
 }
 

@@ -1,11 +1,12 @@
 //! Delayed events go out once, in order, and never after they were cancelled.
 
 use halyard_model::{Added, Format, Json, now_ms};
+use halyard_partition::Job;
 use halyard_protocol::{
     Disorder,
     delayed::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, FindDelayed, FinishDelayed, Outcome,
-        Privileges, ReadDelayClaim, RestartDelayed, ScheduleDelayed,
+        Privileges, ReadDelayClaim, RestartDelayed, ScheduleDelayed, SetInviteAside,
     },
     rooms::Draft,
 };
@@ -52,6 +53,65 @@ fn an_event_waits_only_for_those_of_its_room_that_fell_due_before() {
         .write(FinishDelayed { id: id("z"), outcome: Outcome::Sent(owned_event_id!("$z")) })
         .unwrap();
     assert!(matches!(claim(&mut store, "y"), Claim::Granted(_)));
+}
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct Announcement(DelayId);
+
+impl Job for Announcement {
+    const NAME: &'static str = "AnnounceDelayed";
+}
+
+/// The events that `work` has the worker look at again.
+fn announced(store: &mut MemoryPartition, work: impl FnOnce(&mut MemoryPartition)) -> Vec<String> {
+    let before = store.jobs::<Announcement>().len();
+    work(store);
+    store.jobs::<Announcement>().into_iter().skip(before).map(|it| it.0.name).collect()
+}
+
+/// Plays the worker, which claims an event when it is announced or its wait is over. Each sending takes 500 ms.
+#[test]
+fn events_that_fall_due_together_are_claimed_twice_each() {
+    let mut store = with_devices(&[]);
+    let mut asks_at = std::collections::BTreeMap::new();
+    for name in (0..100).map(|nth| format!("{nth:02}")) {
+        store.write(order(&name, "!a:b", 0)).unwrap();
+        asks_at.insert(name, 0);
+    }
+    let (mut claims, mut sending) = (0, None::<String>);
+    for now in (0..=50_000).step_by(500) {
+        if let Some(name) = sending.take() {
+            let finish =
+                FinishDelayed { id: id(&name), outcome: Outcome::Sent(owned_event_id!("$a")) };
+            for next in announced(&mut store, |it| it.write(finish).unwrap()) {
+                asks_at.entry(next).and_modify(|at| *at = now);
+            }
+        }
+        for (name, at) in asks_at.iter_mut().filter(|it| *it.1 <= now) {
+            claims += 1;
+            match claim(&mut store, name) {
+                Claim::Early { by_ms } => *at = now + by_ms,
+                _ => sending = Some(name.clone()),
+            }
+        }
+        asks_at.retain(|name, _| Some(name) != sending.as_ref());
+    }
+    assert_eq!((asks_at.len(), claims), (0, 199));
+}
+
+#[test]
+fn the_next_in_line_is_announced_when_the_first_is_restarted_or_set_aside() {
+    let mut store = with_devices(&[]);
+    let mut invite = order("invite", "!a:b", 0);
+    invite.draft.kind = "m.room.member".into();
+    for order in [invite, order("first", "!a:b", 0), order("second", "!a:b", 0)] {
+        store.write(order).unwrap();
+    }
+    claim(&mut store, "invite");
+    let aside = SetInviteAside { id: id("invite") };
+    assert_eq!(announced(&mut store, |it| it.write(aside).unwrap()), ["first"]);
+    let restart = RestartDelayed { id: id("first") };
+    assert_eq!(announced(&mut store, |it| it.write(restart).unwrap()), ["second"]);
 }
 
 #[test]
