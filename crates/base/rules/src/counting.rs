@@ -3,6 +3,8 @@
 //! Most rules need no watch: the default ones with any actions, and those that silence a room or a
 //! sender. These apply to all that is unread. A watch applies to the events from when it was set.
 
+mod by_room;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{
@@ -12,6 +14,7 @@ use halyard_model::{
 use ruma::{RoomId, UserId};
 use sha2::{Digest, Sha256};
 
+use self::by_room::ByRoom;
 use crate::{
     PushRules,
     glob::{WILDCARDS, is_same},
@@ -37,6 +40,7 @@ pub struct Counting {
     /// For the rooms that no rule names.
     general: Arc<CountingRules>,
     is_general_default: bool,
+    by_room: ByRoom,
     /// No rule was left out for the quota.
     is_whole: bool,
 }
@@ -66,7 +70,8 @@ impl Counting {
         let general = rules.iter().filter(|(room, _)| room.is_none()).map(|(_, rule)| rule.clone());
         let general = Arc::new(CountingRules { ignored, rules: general.collect() });
         let is_general_default = *general == *CountingRules::or_default(None);
-        Self { rules, general, is_general_default, is_whole }
+        let by_room = ByRoom::new(&rules, &general);
+        Self { rules, general, is_general_default, by_room, is_whole }
     }
 
     /// Whether the event's traits alone show that the account's push rules do not notify of it. That
@@ -90,12 +95,7 @@ impl Counting {
 
     /// `None` if the default rules apply there.
     pub fn in_room(&self, room: &RoomId) -> Option<Arc<CountingRules>> {
-        if !self.rules.iter().any(|(only, _)| only.is_some() && is_about(only, room)) {
-            return (!self.is_general_default).then(|| self.general.clone());
-        }
-        let rules = self.rules.iter().filter(|(only, _)| is_about(only, room));
-        let rules = rules.map(|(_, rule)| rule.clone()).collect();
-        Some(Arc::new(CountingRules { ignored: self.general.ignored.clone(), rules }))
+        self.by_room.get(room).or((!self.is_general_default).then_some(&self.general)).cloned()
     }
 
     /// What the account's rooms must watch for.
@@ -255,6 +255,19 @@ mod tests {
         assert_eq!(Counting::watches(&rules), BTreeSet::new());
         assert_eq!(counting.in_room(room_id!("!other:a")), None);
         assert!(counting.in_room(room_id!("!muted:a")).is_some());
+    }
+
+    #[test]
+    fn rooms_that_are_muted_alike_share_one_copy_of_many_other_rules() {
+        let rooms = Vec::from_iter((0..3000).map(|nth| format!("!{nth}:a")));
+        let mut rules = defaults_with("room", rooms.iter().map(|it| (it.clone(), json!([]))));
+        let senders = (0..3000).map(|nth| (format!("@{nth}:a"), json!([])));
+        rules.rules.extend(defaults_with("sender", senders).rules);
+        let counting = Counting::default().with_rules(&rules);
+        let in_room = |room: &String| counting.in_room(&RoomId::parse(room).unwrap()).unwrap();
+        let first = in_room(&rooms[0]);
+        assert_eq!(first.rules.len(), counting.general.rules.len() + 1);
+        assert!(rooms.iter().all(|room| Arc::ptr_eq(&in_room(room), &first)));
     }
 
     #[test]
