@@ -34,7 +34,7 @@ const LONGEST_CUT: Duration = Duration::from_secs(10);
 const AMPLE: f64 = 1.35;
 const TIGHT: f64 = 1.1;
 const SPENT: f64 = 0.8;
-/// It does not run further ahead of its use, or those who have backed off would return to no limit.
+/// While it refuses nothing it does not run further ahead of its use, or those who have backed off would return to no limit.
 const MOST_UNUSED: f64 = 2.0;
 /// A limit ends when it has had room, and refused nothing, for this long.
 const ENDS_AFTER: Duration = Duration::from_secs(5);
@@ -113,9 +113,10 @@ impl Intake {
         let Some(limit) = &mut self.limit else { return };
         // A worker that was paused has not seen the room for all that time.
         let by = |factor: f64| factor.powf(passed.min(MEMORY).as_secs_f64());
-        let rise = |factor| {
-            (limit.per_s * by(factor)).min(limit.per_s.max(least.max(MOST_UNUSED * taken)))
-        };
+        // Bursts may be refused however little of the rate they use.
+        let is_too_low = limit.refusals.iter().any(|it| it.lasts(MEMORY, now));
+        let most = if is_too_low { f64::INFINITY } else { least.max(MOST_UNUSED * taken) };
+        let rise = |factor| (limit.per_s * by(factor)).min(limit.per_s.max(most));
         let most_taken = limit.most_taken_per_s.max(taken);
         let floor = limit.per_s.min(least.max(LEAST_SHARE * most_taken));
         (limit.per_s, limit.most_taken_per_s) = match room {

@@ -144,3 +144,20 @@ fn requests_whose_senders_never_become_known_take_nothing() {
     let claim = Claim { principal: Principal::named("ann"), class: Class::Write, work: 1 };
     assert_eq!(intake.take(now, claim), Ok(Duration::ZERO));
 }
+
+#[test]
+fn a_limit_ends_although_all_traffic_comes_in_bursts() {
+    for (class, every_ms) in [(Class::Signal, 2000), (Class::Write, 2000), (Class::Signal, 4500)] {
+        let start = Instant::now();
+        let mut intake = Intake::new(start, 6, 1);
+        intake.hear(start, Room::Loading);
+        for ms in (500..60_000).step_by(500) {
+            intake.hear(start + ms * MS, Room::Ample);
+            for sender in (0..200).filter(|_| ms % every_ms == 0) {
+                let claim = Claim { principal: Principal::named(ms + sender), class, work: 1 };
+                _ = intake.take(start + (ms + 1) * MS, claim);
+            }
+        }
+        assert_eq!(intake.per_s(), None, "with a burst each {every_ms} ms");
+    }
+}
