@@ -209,18 +209,29 @@ async fn a_sync_has_every_invite_and_ban_however_long_their_contents_are() -> Re
     Ok(())
 }
 
-/// A known issue. This fails once it is fixed.
 #[tokio::test]
-async fn invites_from_another_server_can_be_too_many_for_a_sync() -> Result<()> {
+async fn one_servers_invites_neither_end_a_users_syncs_nor_hide_another_servers() -> Result<()> {
     const EVE: &str = "@eve:far.test";
     let (server, remotes) = serve_under(&SMALLER).await?;
     let (ann, far) = (server.homeserver.register("ann").await?, remotes.get("far.test")?);
+    let (host, mut newest) = (remotes.get("host.test")?, String::new());
+    let honest = host.create_room("@bob:host.test", "11", "invite")?;
+    host.invite(&honest, "@bob:host.test", &ann.user_id).await?;
     for _ in 0..160 {
         let room = far.create_room(EVE, "11", "invite")?;
+        newest.clone_from(&room);
         let topic = json!({"topic": "x".repeat(7000)});
         far.build(&room, Draft::state(EVE, "m.room.topic", "", topic)).await?;
         far.invite(&room, EVE, &ann.user_id).await?;
     }
-    assert_eq!(ann.request(Method::GET, "/sync", None).await?.status, 413);
+    let synced = ann.get("/sync").await?;
+    let invites = synced["rooms"]["invite"].as_object().context("no invites")?;
+    assert!(invites.len() == 64 && invites.contains_key(&honest) && invites.contains_key(&newest));
+    let list = json!({"ranges": [[0, 9]], "filters": {"not_room_types": ["m.space"]}});
+    let path = halyard_sim::sliding::PATH;
+    assert_eq!(
+        ann.post(path, json!({"lists": {"all": list}})).await?["lists"]["all"]["count"],
+        161
+    );
     Ok(())
 }

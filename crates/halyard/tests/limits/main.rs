@@ -14,7 +14,7 @@ use halyard_sim::{Launch, Launched, Remotes, Reply, Topology};
 
 /// One process, run under a command such as `prlimit`, and a remote server that it can reach.
 async fn serve_under(wrapper: &[&str]) -> Result<(Launched, Remotes)> {
-    let remotes = Remotes::start(&["far.test"]).await?;
+    let remotes = Remotes::start(&["far.test", "host.test"]).await?;
     let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
     launch.wrapper = wrapper.iter().map(ToString::to_string).collect();
     Ok((launch.start(&remotes).await?, remotes))

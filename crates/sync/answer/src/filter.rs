@@ -29,7 +29,7 @@ pub struct Filter {
     presence: PresenceFilter,
     pub(crate) wants_typing: bool,
     pub(crate) wants_receipts: bool,
-    pub(crate) wants_left_rooms: bool,
+    pub wants_left_rooms: bool,
     pub(crate) counts_by_thread: bool,
     pub(crate) omits_sticky: bool,
     is_lazy: bool,

@@ -13,6 +13,7 @@ use super::{Labels, ListRequest, Request, Subscription};
 use crate::{Few, Settings, Since, SyncToken, Tokens, synapse_ordering, token::Extension};
 
 const MOST_WINDOWS: usize = 4;
+const OWES_REMOVALS: u8 = 1;
 
 pub fn unknown_pos(cause: impl std::fmt::Display) -> Error {
     Error::refused(400, "M_UNKNOWN_POS", format!("{cause}. Start again without pos"))
@@ -31,6 +32,9 @@ pub struct Connection {
     /// The position of its first answer. Release 0.6.0 passes over it, and writes none.
     #[serde(skip)]
     began: Position,
+    /// A list has reached back to a kick or a ban whose partition was down. From format 8 on.
+    #[serde(skip)]
+    pub owes_removals: bool,
 }
 
 /// A short hash of a subscription.
@@ -100,12 +104,14 @@ impl Connection {
         token: &SyncToken,
         request: &Request,
         lists: &[ListState],
-        began: Position,
+        (began, owes_removals): (Position, bool),
     ) {
         let fields =
             (request.connection, request.shape, request.account_data, lists, &request.marks, began);
         let encoded = postcard::to_extend(&fields, Extension::new());
-        tokens.write_extended(out, token, encoded.expect("a connection has an encoding"));
+        let mut encoded = encoded.expect("a connection has an encoding");
+        encoded.extend(owes_removals.then_some(OWES_REMOVALS));
+        tokens.write_extended(out, token, encoded);
     }
 
     pub fn parse(tokens: &Tokens, request: &Request, pos: &str) -> Result<(SyncToken, Self)> {
@@ -118,7 +124,8 @@ impl Connection {
         };
         let (mut connection, rest) =
             postcard::take_from_bytes::<Self>(&rest).map_err(|_| unreadable())?;
-        connection.began = postcard::from_bytes(rest).unwrap_or_default();
+        let (began, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        (connection.began, connection.owes_removals) = (began, rest.starts_with(&[OWES_REMOVALS]));
         match connection.id == request.connection {
             true => Ok((token, connection)),
             false => Err(unknown_pos("The pos is that of another conn_id")),

@@ -29,6 +29,8 @@ pub struct Answer<'a> {
     pub token: SyncToken,
     /// See [`Connection::began`].
     pub began: halyard_model::Position,
+    /// See [`Connection::owes_removals`].
+    pub owes_removals: bool,
     pub key_counts: &'a KeyCounts,
     /// Its account data is that of rooms too, sorted by room.
     pub update: Update<'a>,
@@ -64,7 +66,14 @@ impl Answer<'_> {
                 }
             });
             out.field("pos").quoted(|out| {
-                Connection::write(out, self.tokens, &self.token, self.request, lists, self.began)
+                Connection::write(
+                    out,
+                    self.tokens,
+                    &self.token,
+                    self.request,
+                    lists,
+                    (self.began, self.owes_removals),
+                )
             });
             mark_reset(out, self.question);
             out.field("rooms").object(|out| {

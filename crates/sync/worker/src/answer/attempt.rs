@@ -14,7 +14,7 @@ use halyard_protocol::{
 };
 use ruma::{DeviceId, OwnedDeviceId};
 
-use super::{changes::Changes, poll::Poll, presence::Scene, view::View};
+use super::{changes::Changes, invites, poll::Poll, presence::Scene, view::View};
 use crate::{
     Backend, IfLocked,
     cache::{
@@ -173,7 +173,8 @@ impl<B: Backend> Poll<'_, B> {
                 self.changes(&own, &data, all, &frontier);
             (rooms.into_iter().cloned().collect(), typing, keys, has_key_counts, all.followed_upto)
         });
-        let (rooms, typing, keys, has_key_counts, followed_upto) = changes.await?;
+        let (mut rooms, typing, keys, has_key_counts, followed_upto) = changes.await?;
+        invites::leave_out_excess(&mut rooms, user.id.server_name(), upto);
         let mut views = View::open_all(shared, user, &frontier, rooms).await;
         views.iter_mut().for_each(|view| view.may_defer = may_defer);
         let scene =

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use halyard_answer::sliding::is_listed;
 use halyard_budget::{self as budget, Principal};
 use halyard_cluster::read_batches::ReadBatch;
 use halyard_model::{Error, PartitionId, Position};
@@ -21,7 +22,9 @@ use super::{attempt::Outcome, poll::Poll};
 use crate::{
     Backend,
     cache::{
+        account::NamedFilter,
         catch_ups::{Kind, Reader},
+        memberships::OwnRoom,
         user::{Halt, User},
     },
     load::{PATIENCE, pause_after_failure},
@@ -55,7 +58,9 @@ impl<B: Backend> Poll<'_, B> {
             !error.is_refusal() && !shared.backend.is_stalled() && began.elapsed() < PATIENCE
         };
         loop {
-            match self.work_out_in_turn(user, quiet_upto).await {
+            let outcome = self.work_out_in_turn(user, quiet_upto).await;
+            budget::answer_for(Principal::named(user.id.as_str()));
+            match outcome {
                 Err(Halt::Failed(error)) if may_pass(&error) => pause_after_failure().await,
                 outcome => return outcome,
             }
@@ -86,19 +91,31 @@ impl<B: Backend> Poll<'_, B> {
     async fn needed_partitions(&self, user: &User) -> Result<Vec<PartitionId>, Halt> {
         let (log, since) = (self.shared.published.now().clone(), self.held_upto());
         let reads_rooms = since.is_some() || self.sliding.is_none_or(|it| it.request.wants_rooms());
-        user.with_rooms(log.position, |all| {
+        let rooms = user.with_rooms(log.position, |all| {
             let changed = all.among_changed(since.unwrap_or_default(), [].into_iter());
-            let rooms = changed
-                .filter(|_| reads_rooms)
-                .filter(|it| since.is_some() || it.followed.is_some());
-            let mut needed =
-                Vec::from_iter(rooms.map(|it| log.map.partition_of(it.standing.room.as_str())));
-            needed.push(log.map.partition_of(user.id.as_str()));
-            needed.sort_unstable();
-            needed.dedup();
-            needed
-        })
-        .await
+            let (mut needed, mut left) = (Vec::new(), Vec::new());
+            for OwnRoom { standing, .. } in changed.filter(|_| reads_rooms) {
+                let partition = log.map.partition_of(standing.room.as_str());
+                if since.is_some() || is_listed(standing.memberships.last().and_then(|it| it.value))
+                {
+                    needed.push(partition);
+                } else if standing.forgotten.is_none() && self.shared.backend.is_down(partition) {
+                    left.push(partition);
+                }
+            }
+            (needed, left)
+        });
+        let (mut needed, left) = rooms.await?;
+        if !left.is_empty() && self.sliding.is_none() {
+            let named = NamedFilter::get(self.shared, &log, user, self.params.filter());
+            if Box::pin(named).await?.filter.wants_left_rooms {
+                needed.extend(left);
+            }
+        }
+        needed.push(log.map.partition_of(user.id.as_str()));
+        needed.sort_unstable();
+        needed.dedup();
+        Ok(needed)
     }
 
     async fn work_out_in_turn(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
@@ -106,13 +123,17 @@ impl<B: Backend> Poll<'_, B> {
         let (principal, needed) =
             (Principal::named(user.id.as_str()), self.needed_partitions(user).await?);
         let down = || needed.iter().copied().find(|id| self.shared.backend.is_down(*id));
-        let (own, shared) = loop {
+        // An attempt that has failed keeps nothing while the next one waits.
+        budget::clear_tab();
+        let ((own, shared), was_down) = loop {
             let was_down = down();
             let places = catch_ups.take(kind, principal, was_down).await;
             if down() == was_down {
-                break places;
+                break (places, was_down);
             }
         };
+        // What it reads elsewhere stays in memory while it waits, so they share one user's part of that too.
+        budget::answer_for(was_down.map_or(principal, Principal::named));
         if kind != Kind::Handover {
             budget::wait_for_turn(budget::Class::Read, WORK).await;
         }

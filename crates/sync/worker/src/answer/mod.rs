@@ -5,6 +5,7 @@ mod catch_up;
 mod changes;
 mod elsewhere;
 mod gather;
+mod invites;
 pub mod poll;
 pub mod poller;
 mod presence;

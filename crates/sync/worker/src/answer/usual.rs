@@ -204,6 +204,7 @@ impl<B: Backend> Poll<'_, B> {
             frontier,
             token: own.next_token(frontier, own.cursor_after(&outset.messages), shown),
             began: sliding.connection.began(own.since, frontier.position),
+            owes_removals: sliding.connection.owes_removals,
             key_counts: &own.key_counts.value,
             update: Update::of(outset.messages),
             entries: Vec::new(),
@@ -260,7 +261,11 @@ impl<'a> Outset<'a, '_> {
             (!(list.filter.reads_labels() || list.filter.reads_state())).then_some(())?;
             let mut state = connection.state_of(list, Labels::none(), &self.own.settings);
             let is_complete = state.windows[..] == [Window::of_all(self.since)];
-            (is_complete && !state.must_recount && state.count <= list.size).then_some(())?;
+            (is_complete
+                && !state.must_recount
+                && !connection.owes_removals
+                && state.count <= list.size)
+                .then_some(())?;
             state.advance(Window::of_all(self.frontier.position));
             lists.push(state);
         }

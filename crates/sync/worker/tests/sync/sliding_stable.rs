@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use halyard_model::Format;
 use halyard_model::{
     AccountChange, Event, Json, MEMBER, Receipt, Record, StateKey, ToDeviceMessage, TypingRecord,
 };
@@ -158,7 +159,19 @@ async fn a_kick_or_a_ban_is_counted_until_the_room_is_forgotten() {
 
 #[tokio::test(start_paused = true)]
 async fn a_kick_on_a_partition_that_is_down_holds_up_no_list_and_is_counted_later() {
-    let (world, ann) = with_rooms(1);
+    list_beside_a_kick_that_is_down(Format::NEWEST).await;
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+async fn a_kick_on_a_partition_that_is_down_holds_up_a_list_until_the_finalize() {
+    list_beside_a_kick_that_is_down(Format(7)).await;
+}
+
+async fn list_beside_a_kick_that_is_down(format: Format) {
+    let world = World::of_format(format);
+    world.send("0", [member("ann", "join")]);
+    let ann = Slider::new(&world, "ann");
     let partition = |name: &str| world.partition_of(room(name).as_str());
     let needed = [partition("0"), world.partition_of(user("ann").as_str())];
     let far = (1..).map(|it| it.to_string()).find(|it| !needed.contains(&partition(it))).unwrap();
@@ -171,15 +184,24 @@ async fn a_kick_on_a_partition_that_is_down_holds_up_no_list_and_is_counted_late
 
     let down = partition(&far);
     world.lock().down.insert(down);
+    world.lock().known_down.insert(down);
     let began = tokio::time::Instant::now();
     assert_eq!(stable.sync(&worker, &room_list(0)).await["lists"]["all"]["count"], 2);
     assert!(began.elapsed() < Duration::from_secs(1));
-    // A known issue: a range that reaches back to it waits for the partition.
-    assert!(stable.try_sync(&worker, &room_list(9)).await.is_err());
+    if format < Format(8) {
+        return assert!(stable.try_sync(&worker, &room_list(9)).await.is_err());
+    }
+    // The range reaches back to it, and then is narrowed while the ignore list changes.
+    assert!(stable.sync(&worker, &room_list(9)).await["rooms"][room(&far).as_str()].is_null());
+    assert!(began.elapsed() < Duration::from_secs(1));
+    world.set_data("ann", None, "m.ignored_user_list", json!({"ignored_users": {"@eve:here": {}}}));
+    assert!(stable.sync(&worker, &room_list(0)).await["rooms"][room(&far).as_str()].is_null());
     world.lock().down.clear();
-    let response = stable.sync(&worker, &room_list(9)).await;
+    world.lock().known_down.clear();
+    let response = stable.sync(&worker, &room_list(0)).await;
     assert_eq!(response["lists"]["all"]["count"], 3);
     assert_eq!(entry(&response, &far)["membership"], "leave");
+    assert!(stable.sync(&worker, &room_list(9)).await["rooms"][room(&far).as_str()].is_null());
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,21 +33,65 @@ fn with_room(world: &World, name: &str) -> Client {
 
 #[tokio::test(start_paused = true)]
 async fn first_syncs_that_need_a_dead_partition_hold_up_no_other() {
+    for membership in ["join", "invite", "leave"] {
+        first_syncs_beside_a_dead_partitions(membership).await;
+    }
+}
+
+async fn first_syncs_beside_a_dead_partitions(membership: &str) {
     let world = World::new();
     let ann = with_room(&world, &name_near(&world, room("r").as_str(), false));
     let (worker, dead) = (world.worker(), world.partition_of(room("r").as_str()));
     let mut stuck = Vec::new();
     for name in (0..400).map(|n| format!("u{n}")) {
-        world.send("r", [member(&name, "join")]);
+        if membership == "leave" {
+            world.send("r", [member(&name, "join")]);
+        }
+        world.send("r", [member(&name, membership)]);
         let loaded = Client::new(&world, &name).filtered(json!({"room": {"rooms": []}}));
         loaded.ask(&worker).await.unwrap();
-        stuck.push(loaded.filtered(json!({})));
+        stuck.push(loaded.filtered(json!({"room": {"include_leave": true}})));
     }
     ann.clone().filtered(json!({"room": {"rooms": []}})).ask(&worker).await.unwrap();
     world.lock().down.insert(dead);
     world.lock().known_down.insert(dead);
     let crowd = join_all(stuck.iter().map(|client| client.ask(&worker)));
-    assert!(wait_beside(crowd, &ann, &worker).await < READ);
+    assert!(wait_beside(crowd, &ann, &worker).await < READ, "beside those with {membership}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_syncs_that_wait_for_a_dead_partition_leave_memory_for_others_answers() {
+    let (world, resources) = (World::new(), Resources::default());
+    let dead = world.partition_of(room("r").as_str());
+    let lives = |owner: &str| world.partition_of(owner) != dead;
+    let names = (0..).map(|n| format!("u{n}")).filter(|it| lives(user(it).as_str()));
+    let names = Vec::from_iter(names.filter(|it| lives(room(it).as_str())).take(100));
+    let (worker, mut stuck) = (world.worker(), Vec::new());
+    for name in &names {
+        world.send("r", [member(name, "join")]);
+        world.send(name, [member(name, "join"), message(name, "hello")]);
+        let loaded = Client::new(&world, name).filtered(json!({"room": {"rooms": []}}));
+        loaded.ask(&worker).await.unwrap();
+        stuck.push((name, loaded.filtered(json!({}))));
+    }
+    world.lock().down.insert(dead);
+    world.lock().known_down.insert(dead);
+    world.lock().bytes_charged = 2 << 20;
+    let crowd = join_all(stuck.iter().map(|(name, client)| {
+        resources.on_a_tab(async {
+            answer_for(Principal::named(user(name).as_str()));
+            client.ask(&worker).await
+        })
+    }));
+    let page = resources.on_a_tab(async {
+        sleep(Duration::from_millis(4500)).await;
+        answer_for(Principal::named("ann"));
+        tokio::time::timeout(READ, halyard_budget::charge(16 << 20)).await
+    });
+    tokio::select! {
+        _ = crowd => panic!("the crowd was too quick to tell"),
+        charged = page => assert_eq!(charged, Ok(Ok(()))),
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -63,6 +63,8 @@ pub struct Inner {
     pub down: BTreeSet<PartitionId>,
     /// Those of which workers have heard that.
     pub known_down: BTreeSet<PartitionId>,
+    /// To its request, for each read that succeeds.
+    pub bytes_charged: usize,
     /// A partition that refuses reads at once, and how many it has refused.
     pub busy: Option<PartitionId>,
     pub refusals: usize,
@@ -148,10 +150,17 @@ pub fn encryption() -> Arc<Event> {
 
 impl World {
     pub fn new() -> Self {
-        let map = ClusterMap {
+        Self::of_format(Format::OLDEST_WRITTEN)
+    }
+
+    pub fn of_format(format: Format) -> Self {
+        let mut map = ClusterMap {
             partitions: vec![Placement::default(); PARTITIONS],
             ..ClusterMap::default()
         };
+        if format > Format::OLDEST_WRITTEN {
+            map.raise_format(format);
+        }
         Self(
             Arc::new(Mutex::new(Inner {
                 history: History::default(),
@@ -170,6 +179,7 @@ impl World {
                 users_copied: 0,
                 down: BTreeSet::new(),
                 known_down: BTreeSet::new(),
+                bytes_charged: 0,
                 busy: None,
                 refusals: 0,
                 delays_ms: Vec::new(),
@@ -491,6 +501,10 @@ impl Backend for World {
         }
         self.lock().reading += 1;
         let reached = self.reach(partition).await;
+        let charged = self.lock().bytes_charged;
+        if reached.is_ok() && charged > 0 {
+            halyard_budget::charge(charged).await?;
+        }
         let mut inner = self.lock();
         inner.most_reads_at_once = inner.most_reads_at_once.max(inner.reading);
         inner.reading -= 1;

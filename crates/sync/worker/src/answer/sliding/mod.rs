@@ -16,7 +16,10 @@ use halyard_answer::{
 use halyard_model::{Error, Frontier, Membership, Position, Result, ToDeviceMessage};
 use ruma::RoomId;
 
-use self::{data::Data, survey::Survey};
+use self::{
+    data::Data,
+    survey::{Found, Survey},
+};
 use super::{
     attempt::{Outcome, Own},
     changes::Changes,
@@ -131,7 +134,7 @@ impl<B: Backend> Poll<'_, B> {
             settings_change: data.last_settings_change().1,
             is_relabelled: data.direct_written().is_some(),
         };
-        let (mut wanted, lists) = survey.run(&data.written).await?;
+        let Found { mut wanted, lists, owes_removals } = survey.run(&data.written).await?;
         data.reach_back_for(&wanted).await?;
         let (settings_change, direct_written) =
             (data.last_settings_change(), data.direct_written());
@@ -221,6 +224,7 @@ impl<B: Backend> Poll<'_, B> {
             frontier,
             token: own.next_token(frontier, cursor, shown),
             began,
+            owes_removals,
             key_counts: &own.key_counts.value,
             update,
             entries,

@@ -2,7 +2,7 @@
 //!
 //! A connection that holds all of its lists looks only at the rooms that changed, as `/sync` does.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, pin::pin, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use halyard_answer::{
@@ -11,7 +11,8 @@ use halyard_answer::{
         Claim, Claims, Connection, Labels, ListRequest, ListState, Request, Window, is_listed,
     },
 };
-use halyard_model::{AccountData, Frontier, Membership, Position, Result};
+use halyard_budget::with_tab;
+use halyard_model::{AccountData, Format, Frontier, Membership, Position, Result};
 use halyard_protocol::At;
 
 use super::ranking::{READS_AT_ONCE, Ranking};
@@ -26,6 +27,7 @@ use crate::{
 };
 
 const JOINED: Option<Membership> = Some(Membership::Join);
+const NEVER: Position = Position(u64::MAX);
 /// A count is not worth waiting longer for a room that the user is out of, whose partition may be down.
 const PATIENCE_FOR_COUNTS: Duration = Duration::from_millis(250);
 
@@ -61,8 +63,14 @@ impl Wanted<'_> {
     }
 }
 
-/// With the state in which an answer leaves each list.
-type Found<'a> = (Vec<Wanted<'a>>, Vec<ListState>);
+#[derive(Default)]
+pub struct Found<'a> {
+    pub wanted: Vec<Wanted<'a>>,
+    /// The state in which the answer leaves each list.
+    pub lists: Vec<ListState>,
+    /// See [`Connection::owes_removals`].
+    pub owes_removals: bool,
+}
 
 impl<'a, B: Backend> Survey<'a, B> {
     /// `data` is the account data that was written since the last answer.
@@ -83,7 +91,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         };
         if let Some(last) = self.since.position()
             && lists.iter().all(|list| is_complete(list) && !list.must_recount)
-            && !(self.settings_change.is_any() || self.is_relabelled)
+            && !(self.settings_change.is_any() || self.is_relabelled || connection.owes_removals)
         {
             let changed = user.with_rooms(upto, |rooms| {
                 let with_data = data.iter().filter_map(|data| data.value.room.as_deref());
@@ -109,7 +117,11 @@ impl<'a, B: Backend> Survey<'a, B> {
             if !must_recount
                 && let Some(claims) = self.among_changed(&rooms, &mut lists, last).await?
             {
-                return Ok((self.wanted(rooms, claims), lists));
+                return Ok(Found {
+                    wanted: self.wanted(rooms, claims),
+                    lists,
+                    owes_removals: false,
+                });
             }
             lists = states().collect();
         }
@@ -188,7 +200,11 @@ impl<'a, B: Backend> Survey<'a, B> {
         let upto = self.frontier.position;
         let all = self.user.with_rooms(upto, |all| (all.all().to_vec(), all.activity.clone()));
         let (rooms, known) = all.await?;
+        let out_of_reach = self.out_of_reach(&rooms);
         let removals = self.removals_by_list(&rooms).await?;
+        // They are all told at once, since the `pos` cannot say which have been.
+        let repays = self.connection.owes_removals && out_of_reach.is_empty();
+        let mut owes_removals = self.connection.owes_removals && !repays;
         let mut ranking = Ranking::new(self, &rooms, known);
         let mut claims = vec![Claims::default(); rooms.len()];
         for (number, (list, state)) in self.request.lists.iter().zip(&mut lists).enumerate() {
@@ -209,17 +225,24 @@ impl<'a, B: Backend> Survey<'a, B> {
                 Some(widest) => Some(widest.cutoff),
                 None => ranking.keep_most_active(&mut unplaced, list.size).await?,
             };
-            if let Some(cutoff) = cutoff {
-                let is_due = |place: &usize| self.newly_reaches(state, cutoff, &rooms[*place]);
-                match removals {
-                    Some(known) => departed.extend(known.iter().copied().filter(is_due)),
-                    None => {
-                        let due = self
-                            .removals(&rooms, (0..rooms.len()).filter(is_due).collect())
-                            .await?;
-                        departed.extend(self.passing(list, &rooms, due.into_iter(), upto).await?);
-                    }
+            let reached = state.windows.last().map(|widest| widest.cutoff);
+            let span = match repays {
+                true => cutoff.into_iter().chain(reached).min().map(|from| from..NEVER),
+                false => cutoff.map(|from| from..reached.unwrap_or(NEVER)),
+            };
+            if let Some(span) = span {
+                let is_due = |place: &usize| self.is_untold_in(&span, &rooms[*place]);
+                let mut due: Few<_> = match removals {
+                    Some(known) => known.iter().copied().filter(is_due).collect(),
+                    None => (0..rooms.len()).filter(is_due).collect(),
+                };
+                owes_removals |= due.iter().any(|place| out_of_reach.contains(place));
+                due.retain(|place| !out_of_reach.contains(place));
+                if removals.is_none() {
+                    due = self.removals(&rooms, due).await?;
+                    due = self.passing(list, &rooms, due.into_iter(), upto).await?;
                 }
+                departed.extend(due);
             }
             let left = self.left_in(list, &rooms, &departed).await?;
             unplaced.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
@@ -250,7 +273,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         if let Some(learnt) = ranking.into_learnt() {
             self.user.with_rooms(upto, |all| all.activity.clone_from(&learnt)).await?;
         }
-        Ok((self.wanted(rooms, claims), lists))
+        Ok(Found { wanted: self.wanted(rooms, claims), lists, owes_removals })
     }
 
     /// Those of the sorted `places` that the list was sent by the answer which left `windows`.
@@ -387,8 +410,23 @@ impl<'a, B: Backend> Survey<'a, B> {
         Ok(removals)
     }
 
-    /// Whether a kick or a ban lies in the time that a list has only now come to reach, down to `cutoff`.
-    fn newly_reaches(&self, state: &ListState, cutoff: Position, room: &OwnRoom) -> bool {
+    /// The rooms that may have a kick or a ban to tell, and whose partitions are down.
+    fn out_of_reach(&self, rooms: &[OwnRoom]) -> BTreeSet<usize> {
+        let (upto, map) = (self.frontier.position, &self.frontier.map);
+        if !self.request.dialect.is_stable() || map.format() < Format(8) {
+            return BTreeSet::new();
+        }
+        let is_out_of_reach = |room: &OwnRoom| {
+            let own_leave = |position| Some(At { position, value: false });
+            self.stay_ended(room, upto).is_some_and(|at| room.standing.removal != own_leave(at))
+                && room.standing.forgotten.is_none_or(|at| at > upto)
+                && self.shared.backend.is_down(map.partition_of(room.standing.room.as_str()))
+        };
+        (0..rooms.len()).filter(|place| is_out_of_reach(&rooms[*place])).collect()
+    }
+
+    /// Whether a stay ended in the `span` that a list has only now come to reach.
+    fn is_untold_in(&self, span: &Range<Position>, room: &OwnRoom) -> bool {
         let upto = self.frontier.position;
         // Any later departure is told anyway.
         let told_after = match self.since {
@@ -396,9 +434,7 @@ impl<'a, B: Backend> Survey<'a, B> {
             Since::Position(last) => last,
             Since::LostEpoch => return false,
         };
-        let reached = state.windows.last().map_or(Position(u64::MAX), |widest| widest.cutoff);
-        self.stay_ended(room, upto)
-            .is_some_and(|at| (cutoff..reached).contains(&at) && at <= told_after)
+        self.stay_ended(room, upto).is_some_and(|at| span.contains(&at) && at <= told_after)
     }
 
     /// Those of `departed` that the user is out of, and that the stable dialect still names the list for.
@@ -446,8 +482,10 @@ impl<'a, B: Backend> Survey<'a, B> {
         let judge = |place: usize| async move {
             let outside = self.heeded(&rooms[place], at).filter(|own| own.value != JOINED);
             let (view, at) =
-                (self.open(&rooms[place]).await, outside.map_or(at, |own| own.position));
-            filter.holds(&view, &self.user.id, at).await
+                (self.open(&rooms[place]).await, outside.as_ref().map_or(at, |own| own.position));
+            let holds = pin!(filter.holds(&view, &self.user.id, at));
+            // Any server can add invites, so each takes memory only while it is judged.
+            if outside.is_some() { with_tab(holds).await } else { holds.await }
         };
         Box::pin(sift(places, judge)).await
     }
