@@ -32,9 +32,7 @@ BUILDS: dict[str, tuple[list[str], list[str]]] = {
     # It reads the folder that the builds below write to.
     "dependencies_of_last_release": ([], ["binary"]),
     "last_release": (WHEN_IDLE, ["dependencies_of_last_release"]),
-    "dependencies_of_0_5_0": ([], ["binary"]),
-    "0_5_0": (WHEN_IDLE, ["dependencies_of_0_5_0"]),
-    "test_binaries": (SOON, ["dependencies_of_last_release", "dependencies_of_0_5_0", "tools"]),
+    "test_binaries": (SOON, ["dependencies_of_last_release", "tools"]),
     "doc_tests": (SOON, ["test_binaries"]),
     "next_release": (SOON, ["test_binaries"]),
 }
@@ -78,11 +76,11 @@ def rust_tests(stage: str, *selection: str) -> Iterator[Job]:
             )
 
 
-def script(stage: str, play: str, *, holds: bool, release: Path = LAST_RELEASE) -> Job:
+def script(stage: str, play: str, *, holds: bool) -> Job:
     """A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 and `HOLDS` when it
     does not, and with 2 when it cannot tell."""
     paths = f"{SCRIPTS / 'kit'}:{SCRIPTS}:{TESTS}"
-    environment = {"PYTHONPATH": paths, "LAST_RELEASE": str(release)}
+    environment = {"PYTHONPATH": paths, "LAST_RELEASE": str(LAST_RELEASE)}
     command = [PYTHON, "-B", *play.split()]
     job = Job(stage, play, command, SCRIPTS, environment, patience_s=600, cost=Cost(20, 5))
     job.on_disk = "# Needs a real disk." in (SCRIPTS / play.split()[0]).read_text()
@@ -106,40 +104,24 @@ def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> I
         for options in ["", *lines_of(path, "Also")]:
             holds.setdefault(f"{path.relative_to(SCRIPTS)} {options}".strip(), True)
     for play, is_fixed in holds.items():
-        if ("upgraded/" in play) == of_upgrade and "half_upgraded/" not in play:
+        if ("upgraded/" in play) == of_upgrade:
             yield script(stage, play + " --control" * control, holds=is_fixed or control)
 
 
 def older_release(stage: str) -> Iterator[Job]:
-    """The scripts about data of 0.4.0, which opens directly once its nodes have stopped."""
+    """The scripts about an older release's data, which opens directly once its nodes have stopped."""
+    release = stage.removeprefix("from_").replace("_", ".")
     for path in sorted(SCRIPTS.glob("upgraded/**/*.py")):
-        if path.parent.name == "from_0_4_0" or "# Begins on 0.4.0 too." in path.read_text():
+        if path.parent.name == stage or f"# Begins on {release} too." in path.read_text():
             for options in ["", *lines_of(path, "There also")]:
                 yield script(stage, f"{path.relative_to(SCRIPTS)} {options}".strip(), holds=True)
-
-
-def from_0_5_0(stage: str) -> Iterator[Job]:
-    """The scripts about the time in which a cluster still has format 6."""
-    if not (release := TARGET / "0.5.0/halyard").exists():
-        print("Not played: this checkout lacks the history that holds release 0.5.0.")
-        return
-    for path in sorted(SCRIPTS.glob("*upgraded/**/*.py")):
-        is_open = path.parent.name == "half_upgraded"
-        if (
-            is_open
-            or path.parent.name == "from_0_5_0"
-            or "# Begins on 0.5.0 too." in path.read_text()
-        ):
-            for options in ["", *lines_of(path, "Also")]:
-                play = f"{path.relative_to(SCRIPTS)} {options}".strip()
-                yield script(stage, play, holds=not is_open, release=release)
 
 
 def last_release(stage: str) -> Iterator[Job]:
     if not LAST_RELEASE.exists():
         print("Not played: this checkout lacks the history that holds the last release.")
         return
-    yield from rust_tests(stage, "-E", "binary(upgrade) & test(last_release)")
+    yield from rust_tests(stage, "-E", "(binary(upgrade) | binary(old_data)) & test(last_release)", "--run-ignored=all")
     yield from scripts(stage, of_upgrade=True)
 
 
@@ -244,7 +226,6 @@ STAGES = {
     "tests": rust_stage(["test_binaries"], "not binary(upgrade)"),
     "upgrade": rust_stage(["next_release"], "binary(upgrade) - test(last_release)"),
     "last_release": Stage([*SERVERS, "test_binaries", "last_release"], last_release),
-    "from_0_5_0": Stage([*SERVERS, "0_5_0"], from_0_5_0),
     "checks": Stage(["lint_rust", "lint_scripts", "doc_tests"], lambda _: iter(())),
 }
 # These run only when they are named.
@@ -253,5 +234,6 @@ OTHER_STAGES = {
     "time_bounds": Stage(["python", "tools", "optimized"], time_bounds),
     "searches": Stage(["test_binaries"], searches),
     "from_0_4_0": Stage([*SERVERS, "last_release"], older_release),
+    "from_0_5_0": Stage([*SERVERS, "last_release"], older_release),
     "upgraded": Stage([*SERVERS, "last_release"], partial(scripts, of_upgrade=True)),
 }

@@ -103,6 +103,7 @@ impl Node {
         let signing_key = secrets::read(&config.cluster.signing_key_file)?;
         let identity = Identity::new(config.server_name.clone(), &signing_key);
         let network = config.network(config.node.address.to_string())?;
+        upgrades::keep_old_data_from_a_running_cluster(&config).await?;
         admin::end_restore(&config.node.data_dir)?;
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         upgrades::mark_disk(&network, disk.clone())?;
@@ -447,18 +448,22 @@ async fn admit(config: &Config, disk: Option<&Disk>) -> Result<(Note, Option<Pur
     Ok((note, purpose))
 }
 
-pub(crate) fn open_disk(config: &Config) -> Result<Disk> {
+pub(crate) fn disk_config(config: &Config) -> Result<DiskConfig> {
     let Config { node, cluster, .. } = config;
     let is_only_copy = (node.has(Role::Log) && cluster.log.len() < 2)
         || (node.has(Role::Store) && cluster.first_stores.len() < 2);
-    let opened = Disk::open(DiskConfig {
+    Ok(DiskConfig {
         dir: node.data_dir.clone(),
         cluster: config.fingerprint()?.into(),
         node: node.name.clone(),
         replicated: !is_only_copy,
         quota_bytes: node.disk_quota_mib.map(|mib| mib.saturating_mul(1 << 20)),
-    });
-    match opened {
+    })
+}
+
+pub(crate) fn open_disk(config: &Config) -> Result<Disk> {
+    let node = &config.node;
+    match Disk::open(disk_config(config)?) {
         // The others name the directory themselves.
         Err(OpenError::Io(error)) => Err(error)
             .with_context(|| format!("cannot open the data directory {}", node.data_dir.display())),

@@ -3,14 +3,58 @@
 //!
 //! It learns from its disk, from the map, and from each peer's [greeting](halyard_wire::Terms).
 
-use std::io;
+use std::{io, time::Duration};
 
-use anyhow::{Error, Result, anyhow};
+use anyhow::{Error, Result, anyhow, bail};
+use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_cluster::Cluster;
 use halyard_model::Format;
 use halyard_replica::Disk;
-use halyard_wire::Network;
+use halyard_wire::{Age, Network, age_of, missing_step};
+use itertools::Itertools;
 use metrics::gauge;
+use tokio::time::timeout;
+
+use crate::{config::Config, node::disk_config};
+
+const GREETING_WAIT: Duration = Duration::from_secs(5);
+
+/// Opening a disk of an older format than this build writes would leave it of no use to the release
+/// that the other nodes run. So call this first.
+pub async fn keep_old_data_from_a_running_cluster(config: &Config) -> Result<()> {
+    if !config.node.keeps_data() {
+        return Ok(());
+    }
+    // Opening it reports any error.
+    let format = Disk::format_while_closed(&disk_config(config)?).ok();
+    let Some(format) = format.filter(|format| *format < Format::OLDEST_WRITTEN) else {
+        return Ok(());
+    };
+    let network = &config.network(config.node.address.to_string())?;
+    let nodes = config.cluster.log.iter().chain(&config.cluster.first_stores).unique_by(|it| it.0);
+    let others = nodes.filter(|(name, _)| **name != config.node.name);
+    let mut ages = FuturesUnordered::from_iter(others.map(async |(name, address)| {
+        (name, timeout(GREETING_WAIT, age_of(&address.to_string(), network.terms())).await)
+    }));
+    let mut too_old = Vec::new();
+    while let Some((name, age)) = ages.next().await {
+        match age {
+            // This node was down during the finalize, or is not the first of a stopped cluster.
+            Ok(Ok(Age::Recent)) => return Ok(()),
+            Ok(Ok(Age::TooOld)) => too_old.push(name),
+            _ => {}
+        }
+    }
+    if !too_old.is_empty() {
+        bail!(
+            "the cluster still has format {format}, and an earlier release runs on {}; {}. This \
+             node's data is unchanged",
+            too_old.into_iter().sorted().join(", "),
+            missing_step()
+        );
+    }
+    Ok(())
+}
 
 /// Call it before the node talks to any other.
 pub fn mark_disk(network: &Network, disk: Option<Disk>) -> Result<()> {

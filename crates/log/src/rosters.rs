@@ -173,7 +173,9 @@ impl Rosters {
             // An earlier release's records have no hash, and may name too few. A log that has just
             // been upgraded can replay them from the very first.
             if record.commit == CommitNo(1) && record.hash != CommitHash::NONE {
-                self.begin(id, Earlier::Exact(Roster::new(format)), batch)?;
+                // Those before format 6 name no takedowns.
+                let roster = if format >= Format(6) { Roster::whole() } else { Roster::default() };
+                self.begin(id, Earlier::Exact(roster), batch)?;
             }
             if record.room.is_some() {
                 self.by_partition[nth].add(id, &record.users, batch)?;
@@ -209,10 +211,10 @@ impl Rosters {
         kept.set(id, earlier, batch)
     }
 
-    fn needs_seed(&self, id: PartitionId, format: Format) -> bool {
+    fn needs_seed(&self, id: PartitionId) -> bool {
         let kept = self.by_partition.get(usize::from(id.0));
         kept.is_some_and(
-            |kept| !matches!(&kept.earlier, Earlier::Exact(it) if !it.is_older_than(format)),
+            |kept| !matches!(&kept.earlier, Earlier::Exact(it) if it.shows_takedowns()),
         )
     }
 
@@ -246,7 +248,7 @@ pub async fn answer(
         let ordered = log.partitions.get(usize::from(id.0));
         let is_unused =
             log.epoch == wanted.epoch && ordered.is_some_and(|it| it.commit == CommitNo(0));
-        is_unused.then(|| Arc::new(Roster::new(log.map.format()))).or_else(|| rosters.lend(wanted))
+        is_unused.then(|| Arc::new(Roster::whole())).or_else(|| rosters.lend(wanted))
     };
     let Some(mut roster) = roster else { return Ok(None) };
     if !log.is_sure_of(id) {
@@ -295,8 +297,7 @@ async fn seed_all(leader: &Arc<Leader>, cluster: &Cluster) {
         sleep(BETWEEN_SEEDS).await;
         let log = leader.frontier();
         let lacks = |id: &PartitionId| {
-            leader.rosters.lock().needs_seed(*id, log.map.format())
-                && log.horizon(*id).ordered.commit > CommitNo(0)
+            leader.rosters.lock().needs_seed(*id) && log.horizon(*id).ordered.commit > CommitNo(0)
         };
         let is_unknown = |id: &PartitionId| leader.rosters.lock().is_unknown(*id);
         let (mut due, too_wide): (Vec<_>, Vec<_>) =

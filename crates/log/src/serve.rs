@@ -6,7 +6,7 @@ use halyard_cluster::{
     admin::{self, AuditAll, NoDiskWentBack},
     calls::{GetFrontier, Heartbeat, Petition, ReportLoss},
     frontiers::RenewFrontier,
-    room, shards,
+    room,
 };
 use halyard_wire::{Message, Network};
 
@@ -56,8 +56,6 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     room::serve(network, move || counting.leadership().map(|_| counting.frontier().map.clone()));
     serve(network, keeper, async |keeper, stall| keeper.hear_stall(stall));
     serve(network, keeper, async |keeper, briefing| keeper.hear_briefing(briefing));
-    let own = leader.clone();
-    shards::answer_format_6(network, move || own.frontier().map.clone());
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);
 }
 

@@ -13,7 +13,6 @@ use halyard_cluster::{
     calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat, MapNews},
     frontiers::RenewFrontier,
     outlet::GetActing,
-    shards,
 };
 use halyard_model::{Result, Role};
 use halyard_protocol::Declined;
@@ -69,8 +68,6 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
         let acting = acting.clone();
         async move { acting.submit(()).await }
     });
-    let maps = cluster.watch_map();
-    shards::answer_format_6(cluster.network(), move || maps.borrow().clone());
 
     let bodies = Arc::new(PackedBodies::default());
     pass_up(cluster, move |cluster, wanted: FetchPackedBody| {

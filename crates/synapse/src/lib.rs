@@ -143,14 +143,6 @@ impl Pass {
         schema::require_known(&database).await?;
         let mut mas = None;
         if let Some(service) = settings.mas.clone() {
-            ensure!(
-                target
-                    .cluster
-                    .as_ref()
-                    .is_none_or(|it| it.format() >= halyard_protocol::email::SINCE),
-                "a move from {} works after `halyard admin finalize`",
-                mas::NAME
-            );
             mas = Some(mas::Service::open(service, &settings.server_name, report.clone()).await?);
         }
         Ok(Arc::new(Self {

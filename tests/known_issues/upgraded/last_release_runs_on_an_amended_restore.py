@@ -7,8 +7,6 @@
 With --control this build starts on it.
 """
 
-# Begins on 0.5.0 too.
-
 import asyncio
 import os
 

@@ -3,8 +3,6 @@
 With --control it is the same. LAST_RELEASE names the last release.
 """
 
-# Begins on 0.5.0 too.
-
 import os
 
 from door_kit import status_of

@@ -7,8 +7,6 @@
 With `--control` the store is upgraded first.
 """
 
-# Begins on 0.5.0 too.
-
 import json
 import os
 

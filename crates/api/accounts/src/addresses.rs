@@ -6,19 +6,11 @@ use halyard_protocol::{
     accounts::{CheckedPassword, SetPassword},
     email::{
         AddAddress, Address, FindOlderThanPassword, Holder, ListAddresses, ListedAddress, Listing,
-        REMOVED_WITH_PASSWORD_SINCE, ReadHolder, RemoveAddress, ResetPassword, SINCE,
+        REMOVED_WITH_PASSWORD_SINCE, ReadHolder, RemoveAddress, ResetPassword,
     },
 };
 use ruma::{OwnedUserId, UserId};
 use serde_json::{Value, json};
-
-pub fn require_format(cluster: &Cluster) -> Result<()> {
-    let message = "Email works once the operator has finalized the server's upgrade";
-    match cluster.format() >= SINCE {
-        true => Ok(()),
-        false => Err(Error::refused(403, "M_THREEPID_DENIED", message)),
-    }
-}
 
 /// Oldest first. It asks only the account's partition, so it also shows an address whose addition is
 /// still under way, and would open the account later.
@@ -83,7 +75,6 @@ pub async fn add(
     checked: Option<CheckedPassword>,
     address: Address,
 ) -> Result<()> {
-    require_format(cluster)?;
     if let Some((holder, _)) = holder_as_spelt_earlier(cluster, &address).await? {
         return if holder == user { Ok(()) } else { Err(in_use(&address)) };
     }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, endpoint, parameters};
 use halyard_model::{Error, Holder, Json, Life, Result, Session, object};
 use halyard_protocol::accounts::{
-    DEHYDRATION_SINCE, Dehydrate, DeleteDehydrated, ReadDehydrated, ReadToDevice, UploadKeys,
+    Dehydrate, DeleteDehydrated, ReadDehydrated, ReadToDevice, UploadKeys,
 };
 use ruma::{
     OwnedDeviceId, OwnedOneTimeKeyId, OwnedUserId,
@@ -33,10 +33,6 @@ pub fn routes() -> Routes {
     Routes::new().ruma(put).ruma(get).ruma(delete).ruma(get_events).ruma(post_events)
 }
 
-fn require_format(ctx: &Ctx) -> Result<()> {
-    ctx.require_format(DEHYDRATION_SINCE, "Devices can be dehydrated")
-}
-
 fn none_stored() -> Error {
     Error::not_found("You have no dehydrated device")
 }
@@ -54,7 +50,6 @@ async fn put(ctx: Ctx, client: Client<Put>) -> Reply {
         fallback_keys: BTreeMap<OwnedOneTimeKeyId, Raw<OneTimeKey>>,
     }
 
-    require_format(&ctx)?;
     let (by, Client { user, body, .. }) = (client.session(), client);
     let body: Body = body.0.json()?;
     if !body.device_data.get("algorithm").is_some_and(Value::is_string) {
@@ -76,13 +71,11 @@ async fn put(ctx: Ctx, client: Client<Put>) -> Reply {
 }
 
 async fn get(ctx: Ctx, Client { user, .. }: Client<Get>) -> Reply {
-    require_format(&ctx)?;
     let (device, data) = ctx.read(ReadDehydrated { user }).await?.ok_or_else(none_stored)?;
     Ok(object! { "device_id": device, "device_data": data.to_raw() }.into())
 }
 
 async fn delete(ctx: Ctx, Client { user, .. }: Client<Delete>) -> Reply {
-    require_format(&ctx)?;
     let device = ctx.cluster.write(DeleteDehydrated { user }).await?.ok_or_else(none_stored)?;
     Ok(object! { "device_id": device }.into())
 }
@@ -118,7 +111,6 @@ async fn page(
     path_args: &[String],
     token: Option<String>,
 ) -> Result<(Vec<Raw<JsonObject>>, u64)> {
-    require_format(ctx)?;
     let after = token.filter(|it| !it.is_empty()).map_or(Ok(0), |it| it.parse());
     let after = after.map_err(|_| Error::invalid_param("The token is no `next_batch` of ours"))?;
     let frontier = ctx.feed.current();

@@ -3,7 +3,7 @@
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services, WithStatus};
 use halyard_model::{Error, Holder, Life, Result, Session};
 use halyard_protocol::{
-    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, ListUses, NoteUse, RenameDevice},
+    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, ListUses, RenameDevice},
     bridges::StartSessionForBridge,
 };
 use http::StatusCode;
@@ -35,9 +35,7 @@ pub async fn with_last_use(
     user: OwnedUserId,
 ) -> Result<Vec<(DeviceInfo, u64)>> {
     let mut uses = services.worker.sightings_of(&user);
-    if services.cluster.format() >= NoteUse::SINCE {
-        uses.extend(services.read(ListUses { user: user.clone() }).await?);
-    }
+    uses.extend(services.read(ListUses { user: user.clone() }).await?);
     let with_use = |info: DeviceInfo| {
         let own = uses.iter().filter(|(device, _)| *device == info.device);
         let last_seen = own.map(|(_, ms)| *ms).fold(info.last_login_ts, u64::max);

@@ -38,7 +38,7 @@ impl Extract for Change {
     const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        match services.sends_mail() && is_forgotten(&incoming) {
+        match services.settings.has_mail_server && is_forgotten(&incoming) {
             true => Open::extract(services, incoming).await.map(Self::Forgotten),
             false => Client::extract(services, incoming).await.map(Self::Known),
         }

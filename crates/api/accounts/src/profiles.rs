@@ -5,8 +5,7 @@ use std::time::Duration;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed, endpoint};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{
-    PROFILE_FIELDS_SINCE, Profile, ProfileField, ReadProfile, ReadProfileFields, SetProfile,
-    SetProfileField,
+    Profile, ProfileField, ReadProfile, ReadProfileFields, SetProfile, SetProfileField,
 };
 use ruma::{
     OwnedUserId,
@@ -55,12 +54,7 @@ pub fn routes() -> Routes {
 /// The fields that are set.
 async fn read_local(services: &Services, user: OwnedUserId) -> Result<JsonObject> {
     let (log, cluster) = (services.feed.fresh().await?, &services.cluster);
-    let further = async {
-        match cluster.format() >= PROFILE_FIELDS_SINCE {
-            true => cluster.read(&log, ReadProfileFields { user: user.clone() }).await,
-            false => Ok(Default::default()),
-        }
-    };
+    let further = cluster.read(&log, ReadProfileFields { user: user.clone() });
     let (profile, further) =
         futures::try_join!(cluster.read(&log, ReadProfile { user: user.clone() }), further)?;
     let profile = profile.ok_or_else(|| Error::not_found("There is no such user"))?;
@@ -149,11 +143,6 @@ async fn write_other_field(services: &Services, command: SetProfileField) -> Res
     // Only a path that spells them with escapes brings these here.
     if [DISPLAY_NAME, AVATAR_URL].contains(&&*command.name) {
         return Err(Error::invalid_param(format!("Write `{}` in the path as it is", command.name)));
-    }
-    if services.cluster.format() < PROFILE_FIELDS_SINCE {
-        return Err(Error::forbidden(
-            "Until this server's upgrade is finalized, a profile has no such field",
-        ));
     }
     // That is the most that the spec allows a profile.
     services.quotas.admit_rewrite(&command.user, 64 << 10)?;

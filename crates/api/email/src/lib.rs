@@ -16,10 +16,7 @@ mod smtp;
 use std::{net::IpAddr, sync::Arc, time::Duration};
 
 pub use endpoints::routes;
-use halyard_account_api::{
-    addresses,
-    mailed::{Grant, Leave, Validation},
-};
+use halyard_account_api::mailed::{Grant, Leave, Validation};
 use halyard_cluster::Cluster;
 use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Result};
@@ -110,7 +107,6 @@ impl Post {
     }
 
     pub async fn ask(&'static self, ctx: &Ctx, request: Request) -> Result<()> {
-        addresses::require_format(&ctx.cluster)?;
         smtp::recipient(&request.address)?;
         ctx.cluster.outlet().require_open().await?;
         if !self.pacer.admit(ctx, &request).await? {

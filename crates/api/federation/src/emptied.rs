@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use crate::{
     originals::{ONE_EVENT, offer_copies},
     room::servers,
-    shut_out::{HIDDEN_FROM, author_of_message, rules},
+    shut_out::{author_of_message, rules},
 };
 
 const SERVERS_ASKED: usize = 4;
@@ -79,9 +79,6 @@ pub async fn refill(
     let is_cut_short = answers.len() < due;
     let copies = Vec::from_iter(answers.into_iter().flatten());
     let has_copies = !copies.is_empty();
-    if services.cluster.format() < HIDDEN_FROM {
-        return Ok(Refilled { has_changed: false, is_unfinished: is_cut_short || has_copies });
-    }
     offer_copies(services, room, copies).await?;
     Ok(Refilled { has_changed: has_copies, is_unfinished: is_cut_short })
 }

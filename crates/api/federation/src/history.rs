@@ -3,7 +3,7 @@
 use std::slice;
 
 use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
-use halyard_model::{Error, Format, Result, SignedEvent};
+use halyard_model::{Error, Result, SignedEvent};
 use halyard_protocol::{
     gaps::IsOwed,
     rooms::{FindEvent, GraphEvents, ReadGraph, Walk},
@@ -127,10 +127,7 @@ async fn state_ids(
     request: Signed<state_ids::Request>,
 ) -> ApiResult<state_ids::Response> {
     let Signed { origin, body } = request;
-    let before = match ctx.cluster.format() >= Format(7) {
-        true => Walk::StateIdsBefore(body.event_id),
-        false => Walk::StateBefore(body.event_id),
-    };
+    let before = Walk::StateIdsBefore(body.event_id);
     let state = walk(&ctx, origin, body.room_id, before).await?;
     let ids = |events: Vec<SignedEvent>| events.into_iter().map(|event| event.id).collect();
     Ok(state_ids::Response::new(ids(state.auth_chain), ids(state.events)))

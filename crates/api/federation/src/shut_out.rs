@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use halyard_http::Services;
-use halyard_identity::{pruned, rules_of};
-use halyard_model::{Added, Error, Format, Result, SignedEvent};
+use halyard_identity::rules_of;
+use halyard_model::{Added, Result, SignedEvent};
 use halyard_peers::by_size;
 use halyard_protocol::rooms::{FindHidden, ReadRoomVersion, ReceiveEvents, ShowHidden};
 use itertools::Itertools;
@@ -17,8 +17,6 @@ use ruma::{
 use serde::{Deserialize, de::IgnoredAny};
 
 use crate::room::not_resident;
-
-pub const HIDDEN_FROM: Format = Format(7);
 
 /// The server that wrote an event, if that is a message.
 pub fn author_of_message(event: &SignedEvent) -> Option<OwnedServerName> {
@@ -37,12 +35,8 @@ pub fn author_of_message(event: &SignedEvent) -> Option<OwnedServerName> {
 /// Every request that may bring a message, or its content, must pass this.
 pub async fn mark(services: &Services, request: ReceiveEvents) -> Result<ReceiveEvents> {
     let policy = services.peers.policy().await?;
-    let format = services.cluster.format();
     if policy.admits_all() {
-        return Ok(ReceiveEvents {
-            shut_out: Added::if_allowed(format, BTreeSet::new()),
-            ..request
-        });
+        return Ok(ReceiveEvents { shut_out: Added::new(BTreeSet::new()), ..request });
     }
     let bytes = request.events.iter().chain(&request.outliers).map(|it| it.pdu.as_str().len());
     let finding = by_size(bytes.sum(), move || {
@@ -51,31 +45,8 @@ pub async fn mark(services: &Services, request: ReceiveEvents) -> Result<Receive
     });
     let (mut servers, mut request) = finding.await;
     servers.retain(|server| *server != services.server_name && policy.admit(server).is_err());
-    if format < HIDDEN_FROM {
-        servers.retain(|server| policy.denies(server));
-        empty(services, &mut request, &servers).await?;
-    }
-    request.shut_out = Added::if_allowed(format, servers);
+    request.shut_out = Added::new(servers);
     Ok(request)
-}
-
-/// Until a room can store the mark, this is how the messages of these servers are kept from our users.
-async fn empty(
-    services: &Services,
-    request: &mut ReceiveEvents,
-    denied: &BTreeSet<OwnedServerName>,
-) -> Result<()> {
-    if denied.is_empty() {
-        return Ok(());
-    }
-    let rules = rules(services, &request.room).await?;
-    for event in request.events.iter_mut().chain(&mut request.outliers) {
-        if author_of_message(event).is_some_and(|server| denied.contains(&server)) {
-            let copy = event.pdu.parse().ok().and_then(|whole| pruned(&whole, &rules));
-            event.pdu = copy.ok_or_else(|| Error::bad_json("an event cannot be pruned"))?.to_json();
-        }
-    }
-    Ok(())
 }
 
 pub async fn rules(services: &Services, room: &RoomId) -> Result<RoomVersionRules> {
@@ -90,7 +61,7 @@ pub async fn show_admitted(
     room: &RoomId,
     events: Vec<OwnedEventId>,
 ) -> Result<bool> {
-    if events.is_empty() || services.cluster.format() < HIDDEN_FROM {
+    if events.is_empty() {
         return Ok(false);
     }
     let hidden = services.read(FindHidden { room: room.into(), events }).await?;

@@ -17,7 +17,7 @@ use std::{
 use futures::{StreamExt, future::try_join_all, stream};
 use halyard_model::{Error, Result, Role, now_ms};
 use halyard_protocol::operating::{
-    HandOverOrigins, ListOrigins, NoteOrigins, Origin, RecallOrigins, SINCE,
+    HandOverOrigins, ListOrigins, NoteOrigins, Origin, RecallOrigins,
 };
 use halyard_wire::WireError;
 use http::{Extensions, HeaderMap, header::USER_AGENT};
@@ -111,7 +111,7 @@ pub fn keep_origins(ctx: Ctx) {
             tokio::time::sleep(PAUSE_BETWEEN_ROUNDS).await;
             for note in origins.due(now_ms()) {
                 if !cluster.is_down(cluster.partition_of(note.user.as_str()))
-                    && (cluster.format() < SINCE || cluster.write(note.clone()).await.is_ok())
+                    && cluster.write(note.clone()).await.is_ok()
                 {
                     origins.forget(&note);
                 }
@@ -157,7 +157,7 @@ impl Services {
                 }
                 None => Ok(false),
             };
-            if !is_taken.unwrap_or(false) && cluster.format() >= SINCE {
+            if !is_taken.unwrap_or(false) {
                 left.extend_from_slice(notes);
             }
         }
@@ -187,10 +187,7 @@ impl Services {
         };
         let recalled = try_join_all(Vec::from_iter(workers.map(ask))).await?;
         // After the workers, since they forget what they have noted.
-        let mut all = match self.cluster.format() >= SINCE {
-            true => self.read(ListOrigins { user: user.into() }).await?,
-            false => Vec::new(),
-        };
+        let mut all = self.read(ListOrigins { user: user.into() }).await?;
         Origin::merge(&mut all, recalled.into_iter().flatten());
         Ok(all)
     }

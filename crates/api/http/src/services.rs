@@ -6,7 +6,7 @@ use futures::TryFutureExt;
 use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::{Error, Format, Holder, INVITE_PERMISSION, Result, blocks_invites};
+use halyard_model::{Error, Holder, INVITE_PERMISSION, Result, blocks_invites};
 use halyard_peers::Peers;
 use halyard_protocol::{
     Owned, Query,
@@ -94,17 +94,6 @@ fn is_in(ranges: &[IpNetwork], address: IpAddr) -> bool {
 }
 
 impl Services {
-    pub fn sends_mail(&self) -> bool {
-        self.settings.has_mail_server && self.cluster.format() >= halyard_protocol::email::SINCE
-    }
-
-    /// Refuses an endpoint until the cluster has its format. Clients take this error for a server that lacks it.
-    pub fn require_format(&self, since: Format, feature: &str) -> Result<()> {
-        let advice = || format!("{feature} once the server's operator has finalized its upgrade");
-        let refusal = || Error::refused(404, "M_UNRECOGNIZED", advice());
-        (self.cluster.format() >= since).then_some(()).ok_or_else(refusal)
-    }
-
     pub fn is_local(&self, user: &UserId) -> bool {
         user.server_name() == self.server_name
     }

@@ -10,7 +10,7 @@ use axum::{
     routing::{post, put},
 };
 use halyard_http::{ApiError, Client, Ctx, JsonReply, Routes, access_token};
-use halyard_model::{Error, Format, Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
     accounts::{AskingSession, CountUpload, RefundUpload},
     files::{FileKey, LEAST_COUNTED_BYTES, NoteUpload},
@@ -40,8 +40,6 @@ use crate::{
     media_store::{self, MediaStore, already_uploaded},
 };
 
-/// An older node would not take the file for an address that this one had reserved.
-const RESERVING_SINCE: Format = Format(7);
 const RESERVED_FOR_MS: u64 = 24 * 3_600_000;
 
 /// The server and the id in the path of an upload's second step.
@@ -55,7 +53,6 @@ struct Parameters {
 /// The first of an upload's two steps, which gives the file's address.
 pub fn reserving(media: &'static Media) -> Routes {
     Routes::new().ruma(move |ctx: Ctx, client: Client<create_mxc_uri::v1::Request>| async move {
-        ctx.require_format(RESERVING_SINCE, "Addresses can be reserved")?;
         media.own_store()?;
         let until_ms = (now_ms() + RESERVED_FOR_MS) / 1000 * 1000;
         let uri = address(&ctx, &MediaId::reserved_for(&client.user, until_ms));

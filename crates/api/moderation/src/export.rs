@@ -15,8 +15,7 @@ use halyard_media::Media;
 use halyard_model::{Error, Json, Position, object};
 use halyard_protocol::{
     accounts::{
-        BackupScope, ListDevices, PROFILE_FIELDS_SINCE, ReadAccountData, ReadBackup,
-        ReadBackupKeys, ReadProfileFields,
+        BackupScope, ListDevices, ReadAccountData, ReadBackup, ReadBackupKeys, ReadProfileFields,
     },
     listing::Window,
     oversight::FindEventsOf,
@@ -66,12 +65,9 @@ impl Export<'_> {
     async fn settings(&self) -> Result<()> {
         let (cluster, user) = (self.cluster, || self.user.to_owned());
         self.add("devices", read(cluster, ListDevices { user: user() }).await?)?;
-        if cluster.format() >= PROFILE_FIELDS_SINCE {
-            let fields = read(cluster, ReadProfileFields { user: user() }).await?.into_iter();
-            let fields =
-                fields.map(|(name, value)| object! { "name": name, "value": value.to_raw() });
-            self.add_json("profile_fields", fields)?;
-        }
+        let fields = read(cluster, ReadProfileFields { user: user() }).await?.into_iter();
+        let fields = fields.map(|(name, value)| object! { "name": name, "value": value.to_raw() });
+        self.add_json("profile_fields", fields)?;
         let addresses = halyard_account_api::addresses::of(cluster, self.user).await?;
         self.add("email_addresses", addresses.iter().map(|it| &it.address))?;
         let pushers = read(cluster, ListPushers { user: user() }).await?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
 use halyard_model::{AccountData, Error, Json, PRESENCE_MESSAGE, Result};
-use halyard_presence::{MOST_MESSAGE_BYTES, SINCE, State, TICK};
+use halyard_presence::{MOST_MESSAGE_BYTES, State, TICK};
 use halyard_protocol::accounts::SetAccountData;
 use ruma::api::client::presence::{get_presence::v3 as get, set_presence::v3 as set};
 use rustc_hash::FxHashSet;
@@ -17,10 +17,9 @@ use crate::Keeper;
 const READY_WITHIN: Duration = Duration::from_secs(7);
 
 pub fn routes(keeper: Option<&'static Keeper>) -> Routes {
-    let if_on = move |ctx: &Ctx| keeper.filter(|_| ctx.cluster.format() >= SINCE);
     Routes::new()
-        .ruma(move |ctx: Ctx, request| get(if_on(&ctx), request))
-        .ruma(move |ctx: Ctx, request| set(if_on(&ctx), request))
+        .ruma(move |_: Ctx, request| get(keeper, request))
+        .ruma(move |_: Ctx, request| set(keeper, request))
 }
 
 /// Any shared room gives the right to ask, however large.

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use halyard_http::{Ctx, Routes};
 use halyard_model::{Result, Role};
-use halyard_presence::{Announcement, Circle, Local, Presence, SINCE, Workers};
+use halyard_presence::{Announcement, Circle, Local, Presence, Workers};
 use parking_lot::Mutex;
 use ruma::{OwnedUserId, UserId};
 use rustc_hash::FxHashMap;
@@ -54,18 +54,16 @@ pub fn start(ctx: &Ctx) -> Routes {
 
 impl Keeper {
     async fn run(&'static self) {
-        let (network, mut maps) = (self.ctx.cluster.network(), self.ctx.cluster.watch_map());
-        if maps.wait_for(|map| map.format() >= SINCE).await.is_ok() {
-            self.answer_children();
-            self.ctx.cluster.after_handover(self.hand_over());
-            network.spawn(self.call_parent());
-            network.spawn(self.announce());
-            let (to_read, unread) = mpsc::unbounded_channel();
-            network.spawn(self.review_after_reading(unread));
-            network.spawn(self.take_received());
-            network.spawn(self.read_messages());
-            tokio::join!(self.tick(to_read), self.follow_log(), self.sweep());
-        }
+        let network = self.ctx.cluster.network();
+        self.answer_children();
+        self.ctx.cluster.after_handover(self.hand_over());
+        network.spawn(self.call_parent());
+        network.spawn(self.announce());
+        let (to_read, unread) = mpsc::unbounded_channel();
+        network.spawn(self.review_after_reading(unread));
+        network.spawn(self.take_received());
+        network.spawn(self.read_messages());
+        tokio::join!(self.tick(to_read), self.follow_log(), self.sweep());
     }
 
     fn workers(&self) -> Arc<Workers> {

@@ -14,7 +14,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use bytes::Bytes;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
 use halyard_media::{Media, Picture};
-use halyard_model::{Error, Format, Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_peers::SystemDns;
 use halyard_protocol::tasks::Duty;
 use halyard_runner::{Bounds, Places, in_shifts};
@@ -39,8 +39,6 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
 const FAILURE_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// Each may hold a picture in memory.
 const FETCHES: Bounds = Bounds { all: 16, each: 4, spare: 8 };
-/// An older node would not find the pictures.
-const SINCE: Format = Format(7);
 const SWEEPING: Duty = Duty { name: "previews", slots: |_| 1 };
 /// The first sweep of a shift waits, since shifts change often while nodes start.
 const SWEEP_PAUSES: [Duration; 2] = [Duration::from_secs(600), Duration::from_secs(6 * 3600)];
@@ -90,7 +88,6 @@ async fn serve(
 ) -> ApiResult<JsonReply<Preview>> {
     let previews =
         previews.ok_or_else(|| Error::forbidden("This server makes no previews of links"))?;
-    ctx.require_format(SINCE, "Links get previews")?;
     let mut url =
         Url::parse(&body.url).map_err(|error| Error::invalid_param(format!("`url`: {error}")))?;
     url.set_fragment(None);

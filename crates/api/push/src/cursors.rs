@@ -13,7 +13,7 @@ use std::{
 };
 
 use halyard_model::{Epoch, Frontier, PartitionId, Position};
-use halyard_protocol::push::{AdvancePushers, CursorMove, MarkId};
+use halyard_protocol::push::{CursorMove, MarkId};
 
 use crate::registry::Watcher;
 
@@ -148,7 +148,6 @@ impl Cursors {
         if mark.is_saving || !pushers.iter().any(|(_, progress, _)| progress.is_unsaved(scope)) {
             return None;
         }
-        let has_marks = log.map.format() >= AdvancePushers::SINCE;
         let (moves, upto, moved, followers) = Default::default();
         let mut save =
             Save { partition, log: log.clone(), mark: mark.id, moves, upto, moved, followers };
@@ -156,7 +155,7 @@ impl Cursors {
         let mut is_moved = HashSet::new();
         for (watcher, progress @ Progress { since, cursor, .. }, has_left) in pushers {
             let was_follower = progress.follows == Some(mark.id);
-            let follows = has_marks && !has_left && cursor >= floor.max(mark.upto);
+            let follows = !has_left && cursor >= floor.max(mark.upto);
             if follows {
                 save.upto = Some(save.upto.map_or(cursor, |upto| upto.min(cursor)));
             }
@@ -212,7 +211,7 @@ impl Cursors {
 mod tests {
     use std::num::NonZeroU32;
 
-    use halyard_model::{ClusterMap, Format};
+    use halyard_model::ClusterMap;
 
     use super::*;
     use crate::registry::{Registry, Span, tests::pusher};
@@ -229,9 +228,8 @@ mod tests {
     }
 
     impl Rig {
-        fn new(format: Format) -> Self {
-            let mut map = ClusterMap { partitions: vec![Default::default()], ..Default::default() };
-            map.raise_format(format);
+        fn new() -> Self {
+            let map = ClusterMap { partitions: vec![Default::default()], ..Default::default() };
             let mut registry = Registry::new(Arc::new(Frontier::new(EPOCH, Arc::new(map))));
             let pushers = Vec::from_iter((0..3).map(|nth| registry.add(&pusher(nth))));
             for watcher in &pushers {
@@ -271,7 +269,7 @@ mod tests {
 
     #[test]
     fn pushers_that_keep_up_write_no_row_and_quiet_ones_no_commit() {
-        let mut rig = Rig::new(Format(7));
+        let mut rig = Rig::new();
         rig.push(&[0, 1], 5);
         assert_eq!(rig.save(10), Some((vec![(0, 10, true), (1, 10, true)], Some(10))));
         rig.push(&[0, 1], 15);
@@ -282,7 +280,7 @@ mod tests {
 
     #[test]
     fn the_mark_never_passes_what_a_follower_owes() {
-        let mut rig = Rig::new(Format(7));
+        let mut rig = Rig::new();
         rig.push(&[0, 1, 2], 5);
         rig.save(10);
         let owed = Span { after: Position(14), upto: Position(15) };
@@ -297,7 +295,7 @@ mod tests {
 
     #[test]
     fn a_mark_is_given_up_when_a_save_is_in_doubt() {
-        let mut rig = Rig::new(Format(7));
+        let mut rig = Rig::new();
         rig.push(&[0], 5);
         let doubtful = rig.plan(10).unwrap();
         assert!(rig.plan(20).is_none(), "one is under way");
@@ -309,7 +307,7 @@ mod tests {
 
     #[test]
     fn a_follower_joins_again_when_the_log_has_another_leader() {
-        let mut rig = Rig::new(Format(7));
+        let mut rig = Rig::new();
         rig.push(&[0], 5);
         rig.save(10);
         Arc::make_mut(&mut rig.registry.frontier).reigns = [(Position(10), NonZeroU32::MIN)].into();
@@ -319,7 +317,7 @@ mod tests {
 
     #[test]
     fn a_pusher_that_has_come_back_stays_on_the_mark_when_its_departure_is_saved() {
-        let mut rig = Rig::new(Format(7));
+        let mut rig = Rig::new();
         let former = rig.pushers[0].clone();
         rig.pushers[0] = rig.registry.add(&former.id);
         rig.pushers[0].with_progress(|it| *it = former.with_progress(|it| *it));
@@ -335,18 +333,11 @@ mod tests {
 
     #[test]
     fn a_follower_writes_its_row_again_after_a_while() {
-        let mut rig = Rig::new(Format(7));
+        let mut rig = Rig::new();
         let saves = (1..=u64::from(SAVES_A_MARK) + 1).map(|nth| {
             rig.push(&[0], nth * 10 - 5);
             rig.save(nth * 10).unwrap().0.len()
         });
         assert_eq!(saves.sum::<usize>(), 2);
-    }
-
-    #[test]
-    fn before_the_finalize_each_has_its_own_cursor() {
-        let mut rig = Rig::new(Format(6));
-        rig.push(&[1], 5);
-        assert_eq!(rig.save(10), Some((vec![(1, 10, false)], None)));
     }
 }

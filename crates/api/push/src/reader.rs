@@ -1,7 +1,7 @@
 //! What one pusher knows of its user and their rooms, and whether that still holds.
 //!
-//! Each question goes to the worker's cache, and to the stores if that cannot tell: for a backlog, for
-//! a user whom it does not hold, and before the finalize.
+//! Each question goes to the worker's cache, and to the stores if that cannot tell: for a backlog, and
+//! for a user whom it does not hold.
 
 use std::{
     borrow::Cow,
@@ -19,7 +19,7 @@ use halyard_protocol::{
     At,
     accounts::LoadAccounts,
     history::{Entry, ReadEvent, ReadState, ReadTimeline},
-    push::{AdvancePushers, ReadPusher, ReadSurroundings, ReadToPush, Surroundings},
+    push::{ReadPusher, ReadSurroundings, ReadToPush, Surroundings},
 };
 use halyard_worker::{AccountToPush, Recipient, RoomToPush};
 use parking_lot::Mutex;
@@ -86,7 +86,7 @@ impl<'a> Reader<'a> {
             rules: Mutex::default(),
         };
         let _place = shared.place_to_read(reader.user().as_str()).await;
-        reader.follow(&shared.ctx.feed.current());
+        reader.follow();
         if let Some(recipient) = reader.recipient() {
             tokio::select! {
                 () = recipient.until_loaded() => {}
@@ -116,13 +116,12 @@ impl<'a> Reader<'a> {
         if due.pusher {
             self.forget_target();
         }
-        self.follow(log);
+        self.follow();
     }
 
-    /// Before the finalize, a pusher is not on the worker that its user's devices poll.
-    fn follow(&mut self, log: &Frontier) {
+    fn follow(&mut self) {
         let (Shared { ctx, followed, .. }, now) = (self.shared, Instant::now());
-        if now >= self.follow_at && log.map.format() >= AdvancePushers::SINCE {
+        if now >= self.follow_at {
             self.follow_at = now + FOLLOW_AGAIN_AFTER;
             self.recipient = self.recipient.take().filter(|it| !it.0.is_lost()).or_else(|| {
                 let place = followed.clone().try_acquire_owned().ok()?;

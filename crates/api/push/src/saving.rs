@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_cluster::Cluster;
 use halyard_model::Result;
-use halyard_protocol::push::{AdvancePusher, AdvancePushers, CursorMove};
+use halyard_protocol::push::AdvancePushers;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -17,8 +17,6 @@ use crate::{
 const SAVE_PUSHED_EVERY: Duration = Duration::from_secs(2);
 const SAVE_JUDGED_EVERY: Duration = Duration::from_secs(60);
 const MOVES_A_COMMIT: usize = 256;
-/// Before the finalize, where each is a commit.
-const MOVES_AT_ONCE: usize = 32;
 
 /// Never returns. A partition that is down holds back only its own pushers' cursors.
 pub async fn keep_saving(shared: Arc<Shared>) {
@@ -61,13 +59,6 @@ pub async fn keep_saving(shared: Arc<Shared>) {
 /// Returns the places of the moves that were passed over.
 async fn store(cluster: &Cluster, save: &Save) -> Result<Vec<usize>> {
     let (epoch, era, mut passed_over) = (save.log.epoch, save.log.era(), Vec::new());
-    if save.log.map.format() < AdvancePushers::SINCE {
-        let write = |CursorMove { id, since, cursor, .. }| {
-            cluster.write(AdvancePusher { id, since, cursor, epoch })
-        };
-        let writes = stream::iter(save.moves.clone()).map(write).buffer_unordered(MOVES_AT_ONCE);
-        return writes.try_collect().await.map(|()| passed_over);
-    }
     let commits = save.moves.len().div_ceil(MOVES_A_COMMIT).max(1);
     for nth in 0..commits {
         let first = nth * MOVES_A_COMMIT;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use halyard_answer::PageToken;
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed};
+use halyard_http::{ApiResult, Client, Ctx, Routes, Signed};
 use halyard_model::{Cursor, Error, Membership, Position, Result};
 use halyard_protocol::{
     gaps::ReadHoles,
@@ -38,16 +38,8 @@ struct Date {
 }
 
 impl Date {
-    fn new(
-        services: &Services,
-        ts: MilliSecondsSinceUnixEpoch,
-        direction: Direction,
-    ) -> Result<Self> {
-        if services.cluster.format() < FindDate::SINCE {
-            let advice = "This is served once the server's operator has finalized its upgrade";
-            return Err(Error::refused(404, "M_UNRECOGNIZED", advice));
-        }
-        Ok(Self { ts: ts.get().into(), backwards: direction == Direction::Backward })
+    fn new(ts: MilliSecondsSinceUnixEpoch, direction: Direction) -> Self {
+        Self { ts: ts.get().into(), backwards: direction == Direction::Backward }
     }
 
     /// Of those on its side. Of several with one date, it is the first that a reader would meet.
@@ -124,7 +116,7 @@ async fn closest_shown(
 
 async fn for_client(ctx: Ctx, request: Client<client::Request>) -> ApiResult<client::Response> {
     let Client { user, body, .. } = request;
-    let date = Date::new(&ctx, body.ts, body.dir)?;
+    let date = Date::new(body.ts, body.dir);
     let mut reader = Reader::open(ctx, body.room_id, user).await?;
     let mut near = match reader.ctx.cluster.format() >= ReadByDate::SINCE {
         true => {
@@ -202,7 +194,7 @@ async fn for_server(
     request: Signed<federation::Request>,
 ) -> ApiResult<federation::Response> {
     let Signed { origin, body: federation::Request { room_id: room, ts, dir, .. } } = request;
-    let date = Date::new(&ctx, ts, dir)?;
+    let date = Date::new(ts, dir);
     halyard_federation::admit_member(&ctx, &room, &origin).await?;
     if ctx.cluster.format() >= ReadByDate::SINCE {
         let (event, ts) = date.answer(closest_shown(&ctx, &room, date, None).await?.as_slice())?;

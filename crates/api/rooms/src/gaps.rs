@@ -16,7 +16,7 @@ use std::{collections::HashSet, time::Duration};
 use halyard_answer::PageToken;
 use halyard_federation::{Round, fetch_event};
 use halyard_http::Quotas;
-use halyard_model::{Cursor, Error, Format, Result};
+use halyard_model::{Cursor, Error, Result};
 use halyard_protocol::{
     Payer, Usage,
     gaps::{Hole, PassHoles, ReadHoles, ReadPassable},
@@ -65,7 +65,7 @@ impl Reader {
 
     /// Leaves those that are not passable as of the reader's position.
     async fn drop_passable(&self, holes: &mut Vec<Hole>) -> Result<()> {
-        if !holes.is_empty() && self.ctx.cluster.format() >= Format(7) {
+        if !holes.is_empty() {
             let query = ReadPassable { room: self.room.clone(), holes: events_of(holes) };
             let passable = HashSet::<_>::from_iter(self.read(query).await?);
             holes.retain(|hole| !passable.contains(&hole.event));

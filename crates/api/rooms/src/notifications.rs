@@ -53,7 +53,6 @@ pub async fn list(
     request: Repeatable<Client<Request>>,
 ) -> ApiResult<JsonReply<Response>> {
     let Repeatable(life, Client { user, device, body, .. }) = request;
-    ctx.require_format(ListNotifications::SINCE, "Notifications are listed")?;
     let limit = body.limit.map_or(DEFAULT_LIMIT, |it| it.try_into().unwrap_or(LARGEST_LIMIT));
     let only_highlights = match body.only.as_deref() {
         None | Some("") => false,

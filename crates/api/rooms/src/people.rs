@@ -80,8 +80,7 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
         let query = SearchPublicMembers { term: term.clone(), limit: limit + 1 };
         timeout(patience(partition), ctx.cluster.read_partition(&frontier, partition, query))
     });
-    let lists_everyone =
-        ctx.settings.list_everyone && ctx.cluster.format() >= SearchAccounts::SINCE;
+    let lists_everyone = ctx.settings.list_everyone;
     let accounts = frontier.map.partition_ids().filter(|_| lists_everyone).map(|partition| {
         let query = SearchAccounts { partition, term: term.clone(), limit: limit + 1 };
         timeout(patience(partition), ctx.cluster.read_partition(&frontier, partition, query))

@@ -16,7 +16,7 @@ use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, endpoi
 use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
     history::{Entry, MemberRoom},
-    search::{Found, Hit, SINCE, SearchRooms},
+    search::{Found, Hit, SearchRooms},
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
 use serde::Serialize;
@@ -95,7 +95,6 @@ async fn search(ctx: Ctx, request: Repeatable<Client<Search>>) -> ApiResult<Json
     let Some(criteria) = Criteria::parse(request.json()?, batch.as_deref())? else {
         return Ok(JsonReply(Response { search_categories: BTreeMap::new() }));
     };
-    ctx.require_format(SINCE, "Search begins to work")?;
     let Found { mut hits, count } = find(&ctx, &user, &criteria).await?;
     let has_more = hits.len() > criteria.limit;
     hits.truncate(criteria.limit);

@@ -121,11 +121,11 @@ impl<'a> Bundles<'a> {
     /// Fetched history can hold changes of the reader's membership that this server never saw, and can lie on either
     /// side of those that it did.
     async fn read_memberships(&mut self, entries: &[Entry]) -> Result<()> {
-        let Reader { ctx, room, user, .. } = self.reader;
+        let Reader { room, user, .. } = self.reader;
         let shown = entries.iter().chain(self.by_event.values().flat_map(Bundle::shown));
         let late = shown.filter(|entry| entry.event.backfill);
         let events = Vec::from_iter(late.map(|entry| entry.event.event.id.clone()));
-        if !events.is_empty() && ctx.cluster.format() >= ReadMemberships::SINCE {
+        if !events.is_empty() {
             let query = ReadMemberships { room: room.clone(), user: user.clone(), events };
             self.memberships.extend(self.reader.read(query).await?);
         }

@@ -3,7 +3,7 @@
 use axum::{Router, routing::get};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes};
 use halyard_protocol::{
-    accounts::{PROFILE_FIELDS_SINCE, ReadCredentials},
+    accounts::ReadCredentials,
     delayed::{MAX_DELAY_MS, MAX_SCHEDULED},
 };
 use http::StatusCode;
@@ -27,10 +27,7 @@ pub fn health(ctx: Ctx) -> Router {
     Router::new().route("/health", get(check))
 }
 
-async fn versions(
-    ctx: Ctx,
-    _: Open<get_supported_versions::Request>,
-) -> ApiResult<JsonReply<Value>> {
+async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult<JsonReply<Value>> {
     let stable = (1..=NEWEST_MINOR_VERSION).map(|minor| format!("v1.{minor}"));
     let versions: Vec<_> = ["r0.6.1".to_owned()].into_iter().chain(stable).collect();
     let unstable = json!({
@@ -49,7 +46,7 @@ async fn versions(
         "org.matrix.simplified_msc3575.stable": true,
         "uk.half-shot.msc2666.query_mutual_rooms": true,
         "uk.half-shot.msc2666.query_mutual_rooms.stable": true,
-        "uk.tcpip.msc4133.stable": ctx.cluster.format() >= PROFILE_FIELDS_SINCE,
+        "uk.tcpip.msc4133.stable": true,
     });
     Ok(JsonReply(json!({ "versions": versions, "unstable_features": unstable })))
 }
@@ -68,13 +65,10 @@ async fn capabilities(
         "m.room_versions": { "default": halyard_room_api::DEFAULT_VERSION, "available": available },
         "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
         "m.change_password": { "enabled": has_password },
-        "m.3pid_changes": { "enabled": ctx.sends_mail() },
+        "m.3pid_changes": { "enabled": ctx.settings.has_mail_server },
         "m.preview_url": { "enabled": ctx.settings.previews.is_some() },
         "m.profile_fields": { "enabled": true },
     });
-    if ctx.cluster.format() < PROFILE_FIELDS_SINCE {
-        capabilities["m.profile_fields"]["allowed"] = json!(["displayname", "avatar_url"]);
-    }
     if ctx.is_admin(&client).await? {
         capabilities["m.account_moderation"] = json!({ "suspend": true, "lock": true });
     }

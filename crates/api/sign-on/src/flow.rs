@@ -202,7 +202,7 @@ impl Flow {
                 Ok(Err(_))
             );
         let is_new = matches!(self.who, Who::Newcomer(..)) || signs_up && may_sign_up;
-        let uses_mail = ctx.sends_mail() && !is_new;
+        let uses_mail = ctx.settings.has_mail_server && !is_new;
         let label = if uses_mail { "User name or email address" } else { "User name" };
         let name = page::field(label, "name", "username", name);
         let (title, fields, other_way) = match self.who {

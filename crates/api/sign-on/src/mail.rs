@@ -147,7 +147,7 @@ pub async fn forgotten(visit: &Visit, flow: &Flow, typed: Option<&str>) -> Resul
 pub async fn list(known: Known<'_>) -> Result<Markup> {
     let Known { visit, flow, proof, .. } = known;
     let held = addresses::of(&visit.ctx.cluster, &proof.user).await?;
-    let may_add = visit.ctx.sends_mail();
+    let may_add = visit.ctx.settings.has_mail_server;
     Ok(html! {
         @if may_add || !held.is_empty() { h2 { "Email addresses" } }
         @for address in held.iter().map(|it| it.address.as_str()) {

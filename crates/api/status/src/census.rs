@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use halyard_cluster::Cluster;
 use halyard_model::{Error, Result, now_ms};
-use halyard_protocol::operating::{Census, CountAccounts, SINCE};
+use halyard_protocol::operating::{Census, CountAccounts};
 use metrics::gauge;
 use tokio::time::{Instant, sleep};
 
@@ -17,9 +17,6 @@ const REST_PER_WORK: u32 = 9;
 /// With `rests`, it leaves the stores alone for most of the time.
 pub async fn count_accounts(cluster: &Cluster, rests: bool) -> Result<Census> {
     let (first, mut census) = (cluster.frontier().await?, Census::default());
-    if first.map.format() < SINCE {
-        return Err(Error::forbidden("Accounts are counted once the upgrade is finalized"));
-    }
     for partition in first.map.partition_ids() {
         let mut next = Some(None);
         while let Some(after) = next {

@@ -185,7 +185,7 @@ impl Cluster {
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let sender = &Sender::new(payer(), voucher);
-        let class = SentClass::new(claim.class, halyard_budget::patience(), self.format());
+        let class = SentClass::new(claim.class, halyard_budget::patience());
         let attempt = |settles| {
             let links = &self.0.links;
             self.across_splits(move || {

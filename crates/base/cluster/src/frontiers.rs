@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_exchange::{Mark, Tail};
-use halyard_model::{Format, Frontier, Result};
+use halyard_model::{Frontier, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize};
@@ -15,8 +15,6 @@ use crate::{
     calls::{GetFrontier, MapNews},
     links::Links,
 };
-
-const SINCE: Format = Format(7);
 
 /// Like [`GetFrontier`], from a caller that has an earlier one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -83,7 +81,7 @@ impl Links {
     pub async fn frontier(&self) -> Result<Arc<Frontier>> {
         let known = self.last_frontier.read().clone();
         let mut frontier = None;
-        if let Some(known) = known.filter(|_| self.network.terms().format() >= SINCE) {
+        if let Some(known) = known {
             frontier = self.ask_log(RenewFrontier::of(&known)).await?.after(&known).map(Arc::new);
         }
         let frontier = match frontier {

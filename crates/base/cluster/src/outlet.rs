@@ -117,13 +117,9 @@ impl Cluster {
         self.ask_log_leader(GetActing).await
     }
 
-    /// Every worker keeps asking, ten times a second while the cluster starts. A relay of format 6
-    /// does not pass it on.
+    /// Every worker keeps asking, ten times a second while the cluster starts.
     pub async fn acting_through_relays(&self) -> Result<Acting> {
-        match self.format() >= halyard_model::Format(7) {
-            true => self.links().ask_log(GetActing).await,
-            false => self.acting().await,
-        }
+        self.links().ask_log(GetActing).await
     }
 
     /// Returns once a majority of the log's nodes has it.

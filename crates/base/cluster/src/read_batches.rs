@@ -12,7 +12,7 @@ use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
 use halyard_budget::Principal;
-use halyard_model::{Error, Format, Horizon, PartitionId, PerPartition, Result};
+use halyard_model::{Error, Horizon, PartitionId, PerPartition, Result};
 use halyard_protocol::{Declined, Measured, Query};
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,6 @@ const FEW_READS: usize = 4;
 /// A replica that runs out of time before it has answered so many is slow. A healthy one answers hundreds.
 const FEWEST_IN_TIME: usize = 16;
 
-/// Is served from [`Self::SINCE`] on.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadBatch {
     pub partition: PartitionId,
@@ -48,10 +47,6 @@ pub struct EncodedQuery {
 
 /// An encoded `Result<Measured<Query::Reply>>`, or `None` for a read that must be made alone.
 pub type EncodedReply = Option<Bytes>;
-
-impl ReadBatch {
-    pub const SINCE: Format = Format(7);
-}
 
 impl Message for ReadBatch {
     const NAME: &'static str = "ReadBatch";

@@ -1,4 +1,4 @@
-//! The *deal*: which workers hold each shard. It is part of the map from format 7.
+//! The *deal*: which workers hold each shard. It is part of the map.
 //!
 //! A shard has one owner, and usually one standby in another zone. A holder is *warm* once it has said
 //! that it can answer the shard's users from memory. The deal is advice: any worker answers any
@@ -133,17 +133,13 @@ impl Deal {
 }
 
 impl ClusterMap {
-    /// `None` before the cluster has format 7, and until it has a worker.
+    /// `None` until the cluster has a worker.
     pub fn deal(&self) -> Option<&Arc<Deal>> {
         self.added.get()?.deal.get()
     }
 
-    /// Does nothing before the cluster has format 7.
     pub fn set_deal(&mut self, deal: Arc<Deal>) {
-        let deal = Added::if_allowed(self.format(), deal);
-        if deal.get().is_some() {
-            self.edit_additions(|added| added.deal = deal);
-        }
+        self.edit_additions(|added| added.deal = Added::new(deal));
     }
 
     pub fn scope_of(&self, licence: Licence) -> Option<&Scope> {

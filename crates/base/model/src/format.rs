@@ -23,7 +23,9 @@ impl Format {
     /// The newest that this build knows.
     pub const NEWEST: Self = Self(8 + cfg!(next_release) as u32);
     /// The oldest that it can still write, and so share a cluster with.
-    pub const OLDEST_WRITTEN: Self = Self(6);
+    pub const OLDEST_WRITTEN: Self = Self(7);
+    /// The release whose finalize gives a cluster that format.
+    pub const RELEASE_OF_OLDEST_WRITTEN: &str = "0.6.0";
     /// The oldest whose folders and backups it opens.
     pub const OLDEST_READ: Self = Self(2);
 }

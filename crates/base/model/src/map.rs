@@ -130,8 +130,7 @@ impl ClusterMap {
 
     /// Its additions, with another deal or none.
     pub(crate) fn additions_with(&self, deal: Option<Deal>) -> Added<MapAdditions, 5> {
-        let deal =
-            deal.map_or_else(Added::default, |it| Added::if_allowed(self.format(), it.into()));
+        let deal = deal.map_or_else(Added::default, |it| Added::new(it.into()));
         let added = self.added.get().map(|added| MapAdditions { deal, ..added.clone() });
         added.map_or_else(Added::default, Added::new)
     }

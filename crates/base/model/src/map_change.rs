@@ -129,12 +129,10 @@ mod tests {
     }
 
     #[test]
-    fn a_change_carries_only_the_holdings_that_differ_and_none_before_format_7() {
+    fn a_change_carries_only_the_holdings_that_differ() {
         let names = Vec::from_iter((0..500).map(|n| format!("sync-{n}")));
         let mut map = ClusterMap::default();
-        map.set_deal(Deal::even(&names).into());
-        assert_eq!(map, ClusterMap::default());
-        map.raise_format(crate::Format(7));
+        map.raise_format(crate::Format::OLDEST_WRITTEN);
 
         let mut bytes_to = |deal: &Deal| {
             let mut after = ClusterMap { version: map.version + 1, ..map.clone() };

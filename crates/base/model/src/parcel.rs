@@ -8,7 +8,7 @@ use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Commit, CommitRecord, Format, Hint};
+use crate::{Commit, CommitRecord, Hint};
 
 /// A larger body is fetched by those who need it.
 const BODY_BYTES_MAX: usize = 32 << 10;
@@ -98,7 +98,6 @@ impl CommitRecord {
 }
 
 impl Parcel {
-    pub const OUTGOING_SINCE: Format = Format(7);
     /// A worker wants this to get every [outgoing parcel](CommitRecord::outgoing_parcel).
     pub const OUTGOING: Hint = Hint(u32::from_le_bytes(*b"outg"));
 

@@ -7,7 +7,7 @@
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, Hint};
+use crate::Hint;
 
 /// With 24 bits of each hint left, a roster never exceeds 2 MiB. A user is taken for a member of
 /// one needless partition for every 16 million entries in all rosters together.
@@ -22,17 +22,13 @@ const SHOWS_TAKEDOWNS: u32 = u32::MAX;
 
 impl Roster {
     /// For one that will be given all that its partition holds, and all that later records name.
-    pub fn new(format: Format) -> Self {
-        Self(RoaringBitmap::from_iter((format >= Format(6)).then_some(SHOWS_TAKEDOWNS)))
+    pub fn whole() -> Self {
+        Self(RoaringBitmap::from_iter([SHOWS_TAKEDOWNS]))
     }
 
-    /// One of an earlier format says nothing of them.
+    /// One that the log began before format 6 says nothing of them.
     pub fn shows_takedowns(&self) -> bool {
         self.0.contains(SHOWS_TAKEDOWNS)
-    }
-
-    pub fn is_older_than(&self, format: Format) -> bool {
-        format >= Format(6) && !self.shows_takedowns()
     }
 
     pub fn may_hold(&self, user: Hint) -> bool {

@@ -16,8 +16,6 @@ use crate::{
     ordered, request,
 };
 
-/// Only adding an address waits for it. One that is stored is shown, and can be removed, at any format.
-pub const SINCE: Format = Format(7);
 /// From then on, every store removes addresses [with a password](SetPassword::removes).
 pub const REMOVED_WITH_PASSWORD_SINCE: Format = Format(8);
 /// From then on, a store [keeps](KeepReset) each request for a reset.

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use halyard_model::{CommitNo, Event, Format, Json, PartitionId};
+use halyard_model::{CommitNo, Event, Json, PartitionId};
 use ruma::{
     OwnedRoomId, OwnedUserId,
     room::{JoinRuleSummary, RoomSummary},
@@ -178,10 +178,6 @@ request!(Query SearchAccounts -> Vec<(OwnedUserId, Profile)> {
         true
     }
 });
-
-impl SearchAccounts {
-    pub const SINCE: Format = Format(7);
-}
 
 /// The member events of a room's banned users, without the cost of reading everyone else's, and
 /// the commit as of which they were read.

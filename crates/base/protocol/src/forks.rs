@@ -1,6 +1,6 @@
 //! The shape of a room's graph, for an operator, and what ends its forks.
 
-use halyard_model::{Format, Membership, Position, SignedEvent};
+use halyard_model::{Membership, Position, SignedEvent};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub struct ReadJoinedBefore {
 request!(Query ReadJoinedBefore by room -> Vec<OwnedUserId>);
 
 /// A user's membership just after each of these events, by the event's own state. It leaves out those
-/// whose state is not known. It is served from [`Self::SINCE`] on.
+/// whose state is not known.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadMemberships {
     pub room: OwnedRoomId,
@@ -44,10 +44,6 @@ request!(Query ReadMemberships by room -> Vec<(OwnedEventId, Membership)> {
         self.events.len() >= LONG_PAGE as usize
     }
 });
-
-impl ReadMemberships {
-    pub const SINCE: Format = Format(7);
-}
 
 /// A few dozen events in a row, without their content. The reply is `None` if the room is unknown.
 #[derive(Clone, Debug, Serialize, Deserialize)]

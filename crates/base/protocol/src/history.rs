@@ -273,7 +273,7 @@ pub fn bumps(event: &Event) -> bool {
 }
 
 /// A cursor from which on no event [`bumps`] until `before`, or else
-/// `before` itself. History in gaps does not count. It is served from [`Self::SINCE`] on.
+/// `before` itself. History in gaps does not count.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SkipLull {
     pub room: OwnedRoomId,
@@ -281,22 +281,14 @@ pub struct SkipLull {
 }
 request!(Query SkipLull by room -> Cursor);
 
-impl SkipLull {
-    pub const SINCE: halyard_model::Format = halyard_model::Format(7);
-}
-
-/// A cursor within a few events of where the room's dates reach `ts`, if they rise. It is served from [`Self::SINCE`] on,
-/// and asked until the cluster has [`ReadByDate`].
+/// A cursor within a few events of where the room's dates reach `ts`, if they rise.
+/// It is asked until the cluster has [`ReadByDate`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindDate {
     pub room: OwnedRoomId,
     pub ts: u64,
 }
 request!(Query FindDate by room -> Cursor);
-
-impl FindDate {
-    pub const SINCE: halyard_model::Format = halyard_model::Format(7);
-}
 
 /// The events on one side of a date, the closest first. Of several with one date, the first that a reader would meet
 /// comes first. The reply is `None` if the room needs [`IndexDates`].

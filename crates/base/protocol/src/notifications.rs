@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{CountingRules, Cursor, Format};
+use halyard_model::{CountingRules, Cursor};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -19,10 +19,6 @@ pub struct ListNotifications {
     pub limit: u32,
 }
 request!(Query ListNotifications in Bulk -> Vec<Notified>);
-
-impl ListNotifications {
-    pub const SINCE: Format = Format(7);
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Notified {

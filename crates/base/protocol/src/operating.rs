@@ -3,15 +3,11 @@
 
 use std::net::IpAddr;
 
-use halyard_model::Format;
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Class, Owned, ordered, request};
-
-/// Of the commands and queries here.
-pub const SINCE: Format = Format(7);
 
 /// Where a device's requests have come from.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

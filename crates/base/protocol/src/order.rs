@@ -71,7 +71,7 @@ ordered! { ByState:
     history::SetLateReceipt, history::SetReceipt, inbox::DropStale, inbox::Unpark,
     notary::SaveKeyDocument, outgoing::ForgetMissed, outgoing::NoteMissed, outgoing::RedactMissed,
     outgoing::SaveServerKeys, purging::ContinuePurge, purging::PurgeHistory,
-    push::AdvancePusher, push::DropPusher, push::NotePushFailing, reports::CloseReport,
+    push::DropPusher, push::NotePushFailing, reports::CloseReport,
     rooms::AbandonRoom, rooms::RepeatLeave,
     sign_on::LeaveDecision, unchecked::ContinueReview,
 }

@@ -4,8 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use halyard_model::{
-    AccountWatch, ClusterMap, CountingRules, Epoch, Era, Event, Format, Hint, Json, Node, Position,
-    Shard, ShardSet, Watch,
+    AccountWatch, ClusterMap, CountingRules, Epoch, Era, Event, Hint, Json, Node, Position, Shard,
+    ShardSet, Watch,
 };
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
@@ -64,7 +64,7 @@ macro_rules! owned_by_user {
         }
     )*};
 }
-owned_by_user!(SetPusher, AdvancePusher, NotePushFailing, DropPusher, ReadPusher);
+owned_by_user!(SetPusher, NotePushFailing, DropPusher, ReadPusher);
 
 /// `None` deletes it. One that is set again keeps its cursor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -93,18 +93,6 @@ request!(Command SignPushKey by user -> () {
 });
 crate::ordered!(Adds: SignPushKey);
 
-/// Does nothing unless the pusher is still the one from `since`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AdvancePusher {
-    pub id: PusherId,
-    pub since: Position,
-    pub cursor: Position,
-    pub epoch: Epoch,
-}
-request!(Command AdvancePusher -> () {
-    const CLASS: crate::Class = crate::Class::External;
-});
-
 /// Names one position that stands for the cursors of many pushers: those of one partition that one
 /// worker serves, and that keep up. It is random, so a worker vouches only for those that it has added.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,10 +114,6 @@ request!(Command AdvancePushers -> Vec<u32> {
     const CLASS: crate::Class = crate::Class::External;
 });
 crate::ordered!(ByState: AdvancePushers);
-
-impl AdvancePushers {
-    pub const SINCE: Format = Format(7);
-}
 
 impl crate::Owned for AdvancePushers {
     fn owner(&self) -> &str {

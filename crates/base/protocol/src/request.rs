@@ -167,11 +167,10 @@ impl SentClass {
     const STEP: Duration = Duration::from_millis(250);
 
     /// A command always has one step of `patience` left, so that a round's wait does not refuse it.
-    pub fn new(class: Class, patience: Duration, cluster: Format) -> Self {
+    pub fn new(class: Class, patience: Duration) -> Self {
         let used = LONGEST_WAIT.saturating_sub(patience.max(Self::STEP));
         let steps = used.div_duration_f64(Self::STEP) as u8;
-        let byte = (steps << Self::CLASS_BITS) | (Self::FIRST + class as u8);
-        if cluster >= Format(7) { Self(byte) } else { Self::default() }
+        Self((steps << Self::CLASS_BITS) | (Self::FIRST + class as u8))
     }
 
     pub fn get(self) -> Class {

@@ -366,7 +366,7 @@ pub enum Walk {
     },
     StateBefore(OwnedEventId),
     AuthChain(OwnedEventId),
-    /// As `StateBefore`, but each event is an empty object. It is served from format 7 on.
+    /// As `StateBefore`, but each event is an empty object.
     StateIdsBefore(OwnedEventId),
 }
 

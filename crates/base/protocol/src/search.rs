@@ -4,14 +4,12 @@ use std::collections::BTreeSet;
 
 use std::sync::Arc;
 
-use halyard_model::{CommitNo, Format, PartitionId};
+use halyard_model::{CommitNo, PartitionId};
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use crate::request;
-
-pub const SINCE: Format = Format(7);
 
 /// The text of an event that can be searched.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -157,7 +157,6 @@ mod tests {
     use std::{collections::BTreeMap, time::Instant};
 
     use halyard_health::{LATE, Load, Planner, Reading};
-    use halyard_model::Format;
 
     use super::*;
     use crate::{
@@ -180,14 +179,9 @@ mod tests {
         successor_among(ALL, leader, delays_ms)
     }
 
-    /// It is the same in format 6, which tells only of waits.
     fn successor_among(trusted: &[u64], leader: u64, delays_ms: [u32; 3]) -> Option<ReplicaId> {
-        let [earlier, newest] = [Format(6), Format::NEWEST].map(|format| {
-            let loads = delays_ms.map(|ms| Standing::new(load(ms, 0.0, 0), format).load());
-            successor_by(&mut Planner::default(), trusted, leader, loads)
-        });
-        assert_eq!(earlier, newest);
-        newest
+        let loads = delays_ms.map(|ms| Standing::new(load(ms, 0.0, 0)).load());
+        successor_by(&mut Planner::default(), trusted, leader, loads)
     }
 
     fn successor_by(

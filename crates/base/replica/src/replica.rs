@@ -302,7 +302,7 @@ impl Replica {
             wanted: self.members.borrow().wanted_names(),
             may_found: self.may_found.load(SeqCst),
             can_lead: self.can_lead(),
-            standing: Standing::new(self.pulse.load(), self.network.terms().format()),
+            standing: Standing::new(self.pulse.load()),
             ..stored
         })
     }

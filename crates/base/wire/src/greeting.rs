@@ -41,6 +41,38 @@ pub async fn agree_on_format(
     Ok(ours.agree(theirs).map_err(io::Error::other)?.max(ours.oldest))
 }
 
+/// What a peer's greeting shows of its cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Age {
+    /// The cluster has a format that this build writes.
+    Recent,
+    /// The peer runs an earlier release, and knows of no such format.
+    TooOld,
+    Unknown,
+}
+
+/// Teaches neither side a format.
+pub async fn ask_age(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    terms: &Terms,
+) -> io::Result<Age> {
+    let ours = Greeting { oldest: Format::OLDEST_WRITTEN, newest: Format::NEWEST, cluster: None };
+    Ok(match ours.exchange(stream, terms, Side::Caller).await? {
+        Greeting { cluster: Some(format), .. } if format >= ours.oldest => Age::Recent,
+        Greeting { oldest, .. } if oldest < ours.oldest => Age::TooOld,
+        _ => Age::Unknown,
+    })
+}
+
+/// For the operator of a running cluster that is too old for this build.
+pub fn missing_step() -> String {
+    format!(
+        "first upgrade the cluster to release {} and run `halyard admin finalize` with that, or stop \
+         all of its nodes before this release starts",
+        Format::RELEASE_OF_OLDEST_WRITTEN
+    )
+}
+
 impl Greeting {
     async fn exchange(
         self,
@@ -79,14 +111,16 @@ impl Greeting {
         let spoken = format!("the peer speaks wire format {peer} and this node speaks {self}");
         let shared = self.oldest.max(peer.oldest)..=self.newest.min(peer.newest);
         match self.cluster.max(peer.cluster) {
-            _ if shared.is_empty() => Err(format!("{spoken}; run the same release on both")),
+            _ if peer.newest < self.oldest => Err(format!("{spoken}; {}", missing_step())),
+            _ if shared.is_empty() => Err(format!("{spoken}; run the newer release")),
             None => Ok(self.oldest.min(peer.oldest)),
             Some(format) if shared.contains(&format) => Ok(format),
             Some(format) if format > *shared.end() => Err(format!(
                 "the cluster was finalized at format {format}, but {spoken}; run the newer release"
             )),
             Some(format) => Err(format!(
-                "the cluster still has format {format}, but {spoken}; finalize the last upgrade first"
+                "the cluster still has format {format}, but {spoken}; {}",
+                missing_step()
             )),
         }
     }
@@ -118,8 +152,8 @@ mod tests {
             (greeting(5, 6, Some(5)), greeting(5, 6, Some(6)), Ok(6)),
             (greeting(5, 6, Some(5)), greeting(6, 7, Some(6)), Ok(6)),
             (greeting(5, 5, Some(5)), greeting(5, 6, Some(6)), Err("run the newer release")),
-            (greeting(5, 6, Some(5)), greeting(6, 7, None), Err("finalize the last upgrade")),
-            (greeting(5, 5, None), greeting(6, 7, None), Err("run the same release")),
+            (greeting(5, 6, Some(5)), greeting(6, 7, None), Err("halyard admin finalize")),
+            (greeting(5, 5, None), greeting(6, 7, None), Err("release")),
         ] {
             let (mut here, mut there) = tokio::io::duplex(64);
             let (heard, told) = tokio::join!(
@@ -132,6 +166,28 @@ mod tests {
                     Err(advice) => assert!(agreed.unwrap_err().contains(advice)),
                 }
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_peer_shows_its_clusters_age_and_hears_of_no_format() {
+        let (oldest, newest) = (Format::OLDEST_WRITTEN.0, Format::NEWEST.0);
+        let terms = &Terms::new(&[0; 32]);
+        terms.learn_format(Format::NEWEST).unwrap();
+        for (theirs, age) in [
+            (greeting(oldest - 2, oldest - 1, Some(oldest - 1)), Age::TooOld),
+            (greeting(oldest - 1, oldest, Some(oldest - 1)), Age::TooOld),
+            (greeting(oldest - 1, oldest, None), Age::TooOld),
+            (greeting(oldest - 1, oldest, Some(oldest)), Age::Recent),
+            (greeting(oldest, newest, Some(newest)), Age::Recent),
+            (greeting(oldest, newest, None), Age::Unknown),
+        ] {
+            let (mut here, mut there) = tokio::io::duplex(64);
+            let (shown, heard) = tokio::join!(
+                ask_age(&mut here, terms),
+                theirs.exchange(&mut there, terms, Side::Callee)
+            );
+            assert_eq!((shown.unwrap(), heard.unwrap().cluster), (age, None));
         }
     }
 

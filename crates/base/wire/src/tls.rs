@@ -19,7 +19,13 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
 
-use crate::{Terms, frame::BUFFER_BYTES, greeting::agree_on_format, kin::Side, terms::Lapse};
+use crate::{
+    Terms,
+    frame::BUFFER_BYTES,
+    greeting::{Age, agree_on_format, ask_age},
+    kin::Side,
+    terms::Lapse,
+};
 
 const CERTIFIED_NAME: &str = "node.halyard.invalid";
 /// The DER that makes a 32-byte Ed25519 seed a PKCS#8 key (RFC 8410, section 7).
@@ -99,18 +105,31 @@ pub async fn connect(
     terms: &Terms,
     reached: impl Fn(),
 ) -> io::Result<(client::TlsStream<Socket>, Lapse)> {
+    let (mut stream, secret) = secure(address, terms, reached).await?;
+    let format = agree_on_format(&mut stream, terms, Side::Caller).await?;
+    Ok((stream, terms.keep(secret, format)))
+}
+
+/// Only greets the node at this address.
+pub async fn age_of(address: &str, terms: &Terms) -> io::Result<Age> {
+    ask_age(&mut secure(address, terms, || {}).await?.0, terms).await
+}
+
+async fn secure(
+    address: &str,
+    terms: &Terms,
+    reached: impl Fn(),
+) -> io::Result<(client::TlsStream<Socket>, SecretId)> {
     let mut keys = terms.keys().into_iter();
-    let (mut stream, secret) = loop {
+    loop {
         let key = keys.next().expect("a node has a secret");
         let socket = TcpStream::connect(address).await?;
         reached();
         match key.connect(socket).await {
             Err(error) if error.kind() == io::ErrorKind::InvalidData && keys.len() > 0 => {}
-            connected => break (connected?, key.id),
+            connected => return Ok((connected?, key.id)),
         }
-    };
-    let format = agree_on_format(&mut stream, terms, Side::Caller).await?;
-    Ok((stream, terms.keep(secret, format)))
+    }
 }
 
 pub async fn accept(

@@ -45,11 +45,9 @@ impl Drop for Ending<'_> {
 struct Wanting<'a>(&'a Feed);
 
 impl<'a> Wanting<'a> {
-    fn if_allowed(feed: &'a Feed, log: &Frontier) -> Option<Self> {
-        (log.map.format() >= Parcel::OUTGOING_SINCE).then(|| {
-            feed.want(Parcel::OUTGOING, true);
-            Self(feed)
-        })
+    fn new(feed: &'a Feed) -> Self {
+        feed.want(Parcel::OUTGOING, true);
+        Self(feed)
     }
 }
 
@@ -84,9 +82,8 @@ impl Shift {
         let (last_loss, losses) = watch::channel(None);
 
         let watch_feed = async {
-            let mut wanting = None;
+            let _wanting = Wanting::new(&sender.feed);
             while records.frontier().has_owners_of(&first) {
-                wanting = wanting.or_else(|| Wanting::if_allowed(&sender.feed, records.frontier()));
                 let loss = records.frontier().last_loss();
                 last_loss.send_if_modified(|last| std::mem::replace(last, loss) != loss);
                 let Update::Batch(batch) = records.next().await else {

@@ -20,8 +20,8 @@ use halyard_model::now_ms;
 use halyard_moderation::{export, tokens};
 use halyard_protocol::{
     accounts::{
-        DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetAdmin, SetLocked,
-        SetSuspended,
+        DeactivateAsOperator, ListAccounts, ListedAccount, NewAccount, ReadCredentials, SetAdmin,
+        SetLocked, SetSuspended,
     },
     email::Address,
     operating::Census,
@@ -135,14 +135,17 @@ pub async fn run(
     match command {
         Command::Create { name, lost } => {
             let user = importer.user_id(&name)?;
-            admin::create_account(
-                &cluster,
-                user.clone(),
-                password()?,
-                lost,
-                &config.clients.default_rooms,
-            )
-            .await?;
+            let rooms = &config.clients.default_rooms[..];
+            // Until then, the commit that gives an account back leaves no jobs to join them.
+            let joins_here = lost && cluster.format() < NewAccount::FOR_OWNER_SINCE;
+            admin::create_account(&cluster, user.clone(), password()?, lost, rooms).await?;
+            for room in rooms.iter().filter(|_| joins_here) {
+                let joined =
+                    halyard_accounts::join_default_room(&cluster, user.clone(), room.clone());
+                if let Err(error) = joined.await {
+                    eprintln!("{user} could not join the default room {room}: {error}");
+                }
+            }
             println!("{user}");
         }
         Command::Import { file } => import(&cluster, &importer, &file).await?,

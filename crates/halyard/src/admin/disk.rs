@@ -10,11 +10,7 @@ use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
 use halyard_model::{Frontier, PartitionId};
-use halyard_protocol::{
-    accounts::ListAccounts,
-    operating::{MeasureRooms, SINCE},
-    oversight::RoomFact,
-};
+use halyard_protocol::{accounts::ListAccounts, operating::MeasureRooms, oversight::RoomFact};
 use halyard_status::size;
 use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedUserId};
@@ -90,7 +86,6 @@ impl Usage {
 pub async fn run(remote: &Remote, Args { top, json }: Args) -> Result<()> {
     let cluster = &remote.visit().await?;
     let log = &*cluster.frontier().await?;
-    ensure!(log.map.format() >= SINCE, "this works after `halyard admin finalize`");
     let partitions = stream::iter(log.map.partition_ids()).map(|id| Usage::of(cluster, log, id));
     let all = partitions.buffer_unordered(PARTITIONS_AT_ONCE);
     let all = all.try_fold(Usage::default(), async |all, more| Ok(all.with(more))).await?;

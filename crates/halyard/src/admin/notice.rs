@@ -9,7 +9,7 @@ use halyard_model::{Error, Json, Role, now_ms};
 use halyard_protocol::{
     accounts::{AccountStatus, ListAccounts},
     bridges::ReadRegistry,
-    operating::{SINCE, SendNotice},
+    operating::SendNotice,
 };
 use ruma::{OwnedUserId, UserId};
 use serde_json::json;
@@ -42,7 +42,6 @@ pub async fn run(remote: &Remote, Args { text, to, all, resume }: Args) -> Resul
     let fits = !text.trim().is_empty() && text.len() <= LONGEST_TEXT_BYTES;
     ensure!(fits, "a notice has some text, and at most {LONGEST_TEXT_BYTES} bytes");
     let cluster = &remote.visit().await?;
-    ensure!(cluster.format() >= SINCE, "this works after `halyard admin finalize`");
     let mut users = if all { everyone(cluster).await? } else { Vec::new() };
     for name in &to {
         let account = halyard_moderation::account(cluster, &remote.local_user(name)?).await?;

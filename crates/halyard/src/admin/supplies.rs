@@ -7,7 +7,7 @@ use halyard_archive::ReadCondition;
 use halyard_model::now_ms;
 use halyard_protocol::{
     accounts::Space,
-    operating::{NoteBackup, ReadLastBackup, SINCE},
+    operating::{NoteBackup, ReadLastBackup},
 };
 use halyard_replica::GroupId;
 use halyard_wire::{Message, Network};
@@ -69,9 +69,7 @@ pub fn problem(nodes: &BTreeMap<String, Supplies>) -> Option<String> {
 pub async fn note_backup(remote: &Remote, as_of_ms: u64) {
     let note = async {
         let cluster = remote.visit().await?;
-        if cluster.format() >= SINCE {
-            cluster.write(NoteBackup(as_of_ms)).await?;
-        }
+        cluster.write(NoteBackup(as_of_ms)).await?;
         anyhow::Ok(())
     };
     if !matches!(timeout(5 * PATIENCE, note).await, Ok(Ok(()))) {
@@ -86,9 +84,6 @@ pub async fn last_backup(remote: &Remote, survey: &Survey) -> String {
         && let Some(lag) = condition.lag()
     {
         return format!("The archive holds everything up to {} ago.", age(lag.as_millis() as u64));
-    }
-    if survey.leader(GroupId::LOG).is_some() && survey.map.format() < SINCE {
-        return "The cluster notes its backups once the upgrade is finalized.".into();
     }
     let read = async {
         survey.leader(GroupId::LOG)?;

@@ -102,13 +102,13 @@ pub fn count() -> Result<usize> {
     Ok(files.filter(|file| file.path().extension().is_some_and(|it| it == "tgz")).count())
 }
 
-fn run(command: &mut Command) -> Result<String> {
+pub fn run(command: &mut Command) -> Result<String> {
     let output = command.output()?;
     ensure!(output.status.success(), "{command:?} failed: {output:?}");
     Ok(String::from_utf8(output.stdout)?)
 }
 
-fn tar(action: &str, archive: &Path, folder: &Path) -> Command {
+pub fn tar(action: &str, archive: &Path, folder: &Path) -> Command {
     let mut tar = Command::new("tar");
     tar.args([action, "--gzip", "--file"]).arg(archive).arg("-C").arg(folder);
     tar
@@ -226,12 +226,21 @@ pub async fn unpack<K: DeserializeOwned>(
     kind: Kind,
     release: &str,
 ) -> Result<(Launched, Outside, K)> {
+    unpack_for(THIS_RELEASE.as_ref(), kind, release).await
+}
+
+/// The same for any release.
+pub async fn unpack_for<K: DeserializeOwned>(
+    binary: &Path,
+    kind: Kind,
+    release: &str,
+) -> Result<(Launched, Outside, K)> {
     let archive = &kind.archive(release);
     let remotes = match kind {
         Kind::Unfinished => Remotes::resume(read::<SavedRemotes>(archive, REMOTES)?).await?,
         _ => kind.new_remotes().await?,
     };
-    let (mut server, outside) = kind.launch(THIS_RELEASE.as_ref(), remotes).await?;
+    let (mut server, outside) = kind.launch(binary, remotes).await?;
     server.kill_all();
     let folder = server.data_dir();
     fs::remove_dir_all(&folder)?;

@@ -13,6 +13,7 @@ mod crashes;
 mod encodings;
 mod erasure;
 mod gateway;
+mod refusal;
 mod story;
 mod unfinished;
 mod writers;

@@ -197,7 +197,6 @@ async fn a_push_reads_no_store_and_commits_no_cursor_of_its_own() -> Result<()> 
     eventually("the cursors are saved", async || Ok(saves().await? > 0)).await?;
     // There are four partitions.
     assert!(saves().await? <= 4 * began.elapsed().as_secs().div_ceil(2) as usize);
-    assert_eq!(site.counted(NODES[1], &["_count{", "Command.AdvancePusher\""]).await?, 0);
     Ok(())
 }
 

@@ -14,7 +14,7 @@ use std::{
 };
 
 use halyard_cluster::warmth::Warmth;
-use halyard_model::{ClusterMap, Deal, Format, Role, Shard};
+use halyard_model::{ClusterMap, Deal, Role, Shard};
 use itertools::Itertools;
 
 use self::table::{Holdings, State, Table, Worker};
@@ -101,9 +101,6 @@ impl Dealer {
     pub fn tick(&mut self, elapsed: Duration, map: &ClusterMap) -> Option<Holdings> {
         self.now += elapsed;
         let reports = std::mem::take(&mut self.reports);
-        if map.format() < Format(7) {
-            return None;
-        }
         let before = map.deal().cloned().unwrap_or_default();
         let workers = self.workers(map, &before);
         let is_settled = self.settled.as_ref().is_some_and(|it| it.0 == before && it.1 == workers);

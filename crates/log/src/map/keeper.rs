@@ -232,9 +232,10 @@ impl Keeper {
         }
         let before = self.map();
         let mut map = self.plan(&before);
-        // A log on old disks has forgotten a finalize, for which the other nodes have marked theirs.
+        // A log on old disks has forgotten a finalize, for which the other nodes have marked theirs. And
+        // the map of a stopped cluster may be older than any format that this build writes.
         let marked = self.network.terms().format();
-        if marked > map.format() {
+        if marked > map.stored_format() {
             map.raise_format(marked);
         }
         publish_metrics(&map);

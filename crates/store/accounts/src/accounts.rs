@@ -208,7 +208,7 @@ fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<
     }
     if account.profile != before {
         ACCOUNTS.put(txn, &user, &account);
-        let date = halyard_model::Added::if_allowed(txn.format(), halyard_model::agreed_ms());
+        let date = halyard_model::Added::new(halyard_model::agreed_ms());
         PROFILE_CHANGES.put(txn, &user, &date);
         txn.enqueue(&AnnounceProfile { user });
     }

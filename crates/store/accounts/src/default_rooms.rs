@@ -27,10 +27,9 @@ impl Job for JoinDefaultRoom {
 }
 
 pub fn register(builder: &mut Builder) {
-    builder.command(create).job(|cluster, job: JoinDefaultRoom| async move {
-        let joined = join(&cluster, job.clone()).await;
+    builder.command(create).job(|cluster, JoinDefaultRoom(user, room)| async move {
+        let joined = join(&cluster, user.clone(), room.clone()).await;
         if let Some(error) = joined.as_ref().err().filter(|error| error.is_refusal()) {
-            let JoinDefaultRoom(user, room) = job;
             tracing::warn!(%user, %room, %error, "a newcomer could not join a default room");
         }
         joined
@@ -55,7 +54,7 @@ fn create(txn: &mut Txn, CreateNewcomer { account, rooms }: CreateNewcomer) -> R
     Ok(())
 }
 
-async fn join(cluster: &Cluster, JoinDefaultRoom(user, room): JoinDefaultRoom) -> Result<()> {
+pub async fn join(cluster: &Cluster, user: OwnedUserId, room: OwnedRoomOrAliasId) -> Result<()> {
     let log = cluster.frontier().await?;
     let room = match OwnedRoomId::try_from(room) {
         Ok(room) => room,

@@ -3,7 +3,7 @@
 use halyard_model::{Error, Format, Json, Result};
 use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
 use halyard_protocol::accounts::{
-    DEHYDRATION_SINCE, Dehydrate, DeleteDehydrated, Devices, ReadDehydrated, UploadKeys,
+    Dehydrate, DeleteDehydrated, Devices, ReadDehydrated, UploadKeys,
 };
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
@@ -45,9 +45,6 @@ fn listed(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
 }
 
 fn dehydrate(txn: &mut Txn, Dehydrate { login, data, keys, by }: Dehydrate) -> Result<()> {
-    if txn.format() < DEHYDRATION_SINCE {
-        return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
-    }
     let (user, device) = (keys.user.clone(), keys.device.clone());
     accounts::active(txn, &user)?;
     accounts::require_asking(txn, &user, &by)?;

@@ -13,7 +13,7 @@ use crate::{
     last_uses::LAST_USES,
     passes::DEVICES_BY_SHARD,
     pushers, sign_on,
-    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOGOUTS_OF_ALL, SESSIONS},
+    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, SESSIONS},
 };
 
 const MAX_DEVICES: usize = 1000;
@@ -156,9 +156,6 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
     // A restore tells by these rows that devices were ended which only it has.
     if !devices.is_empty() || is_of_all {
         list(txn, user, kept);
-    }
-    if is_of_all {
-        LOGOUTS_OF_ALL.put(txn, user, &());
     }
     let mut had_keys = Vec::new();
     for device in devices {

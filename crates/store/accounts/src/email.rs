@@ -9,7 +9,7 @@ use halyard_protocol::{
     email::{
         AddAddress, Address, AddressId, FindOlderThanPassword, Holder, ListAddresses,
         ListedAddress, Listing, MOST_ADDRESSES, REMOVED_WITH_PASSWORD_SINCE, ReadHolder,
-        RemoveAddress, ResetPassword, SINCE, spent_link,
+        RemoveAddress, ResetPassword, spent_link,
     },
     ordered, request,
 };
@@ -73,7 +73,6 @@ pub fn register(builder: &mut Builder) {
         })
         .command(reset_password)
         .command(|txn, SwapHolder { id, expected, new }| {
-            require_format(txn)?;
             let key = id.as_ref().to_owned();
             if HOLDERS.get(txn, &key) != expected {
                 return Ok(false);
@@ -144,15 +143,7 @@ fn find_older_than_password(view: &View, query: FindOlderThanPassword) -> Result
     Ok((found, users.get(ACCOUNTS_A_PAGE - 1).cloned()))
 }
 
-fn require_format(txn: &Txn) -> Result<()> {
-    match txn.format() >= SINCE {
-        true => Ok(()),
-        false => Err(Error::unavailable("the partition has yet to reach the cluster's format")),
-    }
-}
-
 fn add(txn: &mut Txn, AddAddress { user, checked, listed }: AddAddress) -> Result<()> {
-    require_format(txn)?;
     accounts::active(txn, &user)?;
     accounts::require_unchanged(txn, &user, checked)?;
     let id = listed.address.id();
@@ -172,11 +163,8 @@ fn add(txn: &mut Txn, AddAddress { user, checked, listed }: AddAddress) -> Resul
 fn remove(txn: &mut Txn, user: &UserId, id: AddressId) {
     if let Some(listed) = LISTED.get(txn, (user, id.as_ref())) {
         LISTED.delete(txn, (user, id.as_ref()));
-        // A restore may have copied the row into a moment of an earlier format.
-        if txn.format() >= SINCE {
-            txn.enqueue(&SettleAddress(user.into(), id));
-            settle_usual_spelling(txn, user, &listed.address);
-        }
+        txn.enqueue(&SettleAddress(user.into(), id));
+        settle_usual_spelling(txn, user, &listed.address);
     }
 }
 

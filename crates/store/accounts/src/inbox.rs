@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{AccountChange, AccountCommit, Commit, Format, Json, Result, ToDeviceMessage};
+use halyard_model::{AccountChange, AccountCommit, Commit, Json, Result, ToDeviceMessage};
 use halyard_partition::{Builder, Job, Rows, Txn, View};
 use halyard_protocol::accounts::{
     AcknowledgeToDevice, DeliverToDevice, Delivery, DiscardToDevice, ReadToDevice,
@@ -228,9 +228,7 @@ fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {
     if let Some(last) = numbers.last() {
         ACKNOWLEDGED.put(txn, (&user, &device), last);
         // Every worker that follows the account keeps its messages, and the device may come to any.
-        if txn.format() >= Format(7) {
-            txn.publish_account(&user, AccountChange::Acknowledged(device, *last));
-        }
+        txn.publish_account(&user, AccountChange::Acknowledged(device, *last));
     }
     Ok(())
 }

@@ -20,7 +20,7 @@ pub fn register(builder: &mut Builder) {
 fn note(txn: &mut Txn, NoteUse { user, device, ms }: NoteUse) -> Result<()> {
     let key = (&user, &device);
     let is_news = LAST_USES.get(txn, key).is_none_or(|last| last < ms || last > now_ms());
-    if is_news && DEVICES.contains(txn, key) && txn.format() >= NoteUse::SINCE {
+    if is_news && DEVICES.contains(txn, key) {
         LAST_USES.put(txn, key, &ms);
     }
     Ok(())

@@ -61,6 +61,7 @@ mod whereabouts;
 pub use aliases::delete_all as delete_aliases;
 pub use amending::{amend, end_bridged_sessions};
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
+pub use default_rooms::join as join_default_room;
 pub use discarded_keys::DeleteDiscardedKeys;
 pub use files::amend as amend_files;
 pub use for_bridges::{

@@ -5,7 +5,7 @@ use halyard_partition::{Builder, Table, TableNo, Txn, View};
 use halyard_protocol::{
     Owned,
     operating::{
-        Census, CountAccounts, ListOrigins, NoteBackup, NoteOrigins, Origin, ReadLastBackup, SINCE,
+        Census, CountAccounts, ListOrigins, NoteBackup, NoteOrigins, Origin, ReadLastBackup,
     },
 };
 use ruma::{OwnedUserId, UserId};
@@ -25,7 +25,7 @@ const DAY_MS: u64 = 86_400_000;
 pub fn register(builder: &mut Builder) {
     builder
         .command(|txn, NoteOrigins { user, origins }| {
-            if txn.format() >= SINCE && active(txn, &user).is_ok() {
+            if active(txn, &user).is_ok() {
                 let mut all = ORIGINS.get(txn, &user).unwrap_or_default();
                 Origin::merge(&mut all, origins);
                 ORIGINS.put(txn, &user, &all);
@@ -34,9 +34,7 @@ pub fn register(builder: &mut Builder) {
         })
         .quick_query(|view, ListOrigins { user }| Ok(ORIGINS.get(view, user).unwrap_or_default()))
         .command(|txn, note: NoteBackup| {
-            if txn.format() >= SINCE {
-                LAST_BACKUP.put(txn, note.owner().to_owned(), &note.0);
-            }
+            LAST_BACKUP.put(txn, note.owner().to_owned(), &note.0);
             Ok(())
         })
         .quick_query(|view, ask: ReadLastBackup| Ok(LAST_BACKUP.get(view, ask.owner().to_owned())))

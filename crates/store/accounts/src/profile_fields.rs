@@ -2,9 +2,7 @@
 
 use halyard_model::{Error, Json, Result};
 use halyard_partition::{Builder, Table, TableNo, Txn};
-use halyard_protocol::accounts::{
-    PROFILE_FIELDS_SINCE, ProfileFields, ReadProfileFields, SetProfileField,
-};
+use halyard_protocol::accounts::{ProfileFields, ReadProfileFields, SetProfileField};
 use ruma::{OwnedUserId, UserId};
 
 use crate::accounts::active;
@@ -50,10 +48,7 @@ pub fn replace(txn: &mut Txn, user: &UserId, fields: ProfileFields) -> Result<()
     }
     match fields.is_empty() {
         true => FIELDS.delete(txn, user),
-        false if txn.format() >= PROFILE_FIELDS_SINCE => FIELDS.put(txn, user, &fields),
-        false => {
-            return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
-        }
+        false => FIELDS.put(txn, user, &fields),
     }
     Ok(())
 }

@@ -7,8 +7,8 @@ use halyard_partition::{
     BY_SHARD_SINCE, Builder, ByShard, Job, Migration, Table, TableNo, Txn, View,
 };
 use halyard_protocol::push::{
-    AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
-    ReadPusher, SetPusher, SignPushKey, StoredPusher, push_slots, shard_of_slot, sign_of_key,
+    DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId, ReadPusher, SetPusher,
+    SignPushKey, StoredPusher, push_slots, shard_of_slot, sign_of_key,
 };
 use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -57,7 +57,6 @@ pub fn register(builder: &mut Builder) {
         .command(set)
         .command(sign)
         .job(|cluster, SignLate(sign)| async move { cluster.write(sign).await })
-        .command(advance)
         .command(push_cursors::advance)
         .command(note_failing)
         .command(drop_rejected)
@@ -145,15 +144,6 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     for (user, app, key) in Vec::from_iter(own.map(|row| row.key)) {
         delete(txn, PusherId { user, app, key });
     }
-}
-
-fn advance(txn: &mut Txn, AdvancePusher { id, since, cursor, epoch }: AdvancePusher) -> Result<()> {
-    let key = (&id.user, &id.app, &id.key);
-    if let Some(pusher) = PUSHERS.get(txn, key).filter(|pusher| pusher.since == since) {
-        PUSHERS.put(txn, key, &Pusher { cursor, ..pusher });
-        CURSOR_EPOCHS.put(txn, key, &epoch);
-    }
-    Ok(())
 }
 
 fn note_failing(

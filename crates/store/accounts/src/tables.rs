@@ -29,8 +29,6 @@ pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(TableNo::Device
 pub const LIVES: Table<(User, Device), Life> = Table::new(TableNo::Lives).undoable();
 /// The ids of all of a user's devices, which spares a command a scan. Not every user has a row.
 pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(TableNo::DeviceLists);
-/// Written when all of a user's devices are logged out, or all but one. Only a restore by release 0.5.0 reads it.
-pub const LOGOUTS_OF_ALL: Table<User, ()> = Table::new(TableNo::LogoutsOfAll);
 /// The date of the last change of profile. The row's commit stamps that change.
 pub const PROFILE_CHANGES: Table<User, Added<u64, 7>> =
     Table::new(TableNo::ProfileChanges).undoable();

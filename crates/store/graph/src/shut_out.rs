@@ -3,7 +3,7 @@
 //! Such a message is judged, listed and served like any other. Only its copy for clients says that it is
 //! [hidden](halyard_model::Event::is_hidden). So it keeps its place, and is there if its server is admitted again.
 
-use halyard_model::{Added, Format};
+use halyard_model::Added;
 use halyard_protocol::rooms::ReceiveEvents;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use ruma_state_res::Event;
@@ -27,8 +27,7 @@ impl Graph<'_> {
         let is_due = |it: &Node| it.is_message() && servers.contains(it.sender().server_name());
         for id in unshown {
             if self.find(id).is_some_and(|event| is_due(&event)) {
-                // The request could not have named a server in an earlier format.
-                self.add_caveat(id, |caveats| caveats.is_hidden = Added::if_allowed(Format(7), ()));
+                self.add_caveat(id, |caveats| caveats.is_hidden = Added::new(()));
             }
         }
     }

@@ -74,7 +74,7 @@ pub fn commit(
     let Filed { dropped, is_behind_readers } =
         gaps::file(txn, server_name, room, &mut timeline, gaps);
     if let Some(news) = late_news.filter(|news| !news.is_empty() || is_behind_readers && !gap) {
-        late::announce(txn, &mut body, &mut timeline, news);
+        late::announce(txn, &mut body, news);
     }
     crate::lulls::follow(txn, room, &timeline, memo);
     let encryption = totals::encryption();

@@ -7,8 +7,8 @@ use std::{
 };
 
 use halyard_model::{
-    Alert, Event, Format, MEMBER, Membership, Reach, RoomCommit, RoomTotals, Tally, Thread,
-    TimelineEvent, Traits, UnreadChanges,
+    Alert, Event, MEMBER, Membership, Reach, RoomCommit, RoomTotals, Tally, Thread, TimelineEvent,
+    Traits, UnreadChanges,
 };
 use halyard_partition::{Rows, Txn};
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
@@ -55,10 +55,8 @@ impl<'a> Counter<'a> {
         let mut marks = Marks::new(room);
         joiners.iter().for_each(|user| marks.join(txn, user, tally));
         let (changes, relations) = Default::default();
-        // Any alert of an earlier format may be a call.
-        let after_all =
-            || NonZeroU64::new(tally.notifying + 1).filter(|_| txn.format() >= Format(7));
-        let calls_before = calls_before.or_else(after_all);
+        // Any alert from before format 7 may be a call.
+        let calls_before = calls_before.or(NonZeroU64::new(tally.notifying + 1));
         Self {
             room,
             server_name,

@@ -8,35 +8,21 @@
 
 use std::{collections::HashMap, ops::Bound::Excluded, sync::Arc};
 
-use halyard_model::{CommitNo, Cursor, Event, Format, RoomCommit, TimelineEvent};
+use halyard_model::{CommitNo, Cursor, Event, RoomCommit, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::history::{Entry, Page, ReadTimeline};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
-use crate::{events, timeline::place_of, totals};
+use crate::{events, timeline::place_of};
 
 /// The messages that were sent to us too late for sync, and the late [erasures], under the commit that
 /// listed them. Unlike history, they are pushed and bridged.
 const NEWS: Table<(OwnedRoomId, CommitNo, i64), Vec<OwnedEventId>> = Table::new(TableNo::LateNews);
 /// Its rows have this index, which is after the commit's gap and before its own events.
 const INDEX: i64 = -1;
-const MESSAGES_A_NOTICE: usize = 32;
 
-pub fn announce(
-    txn: &mut Txn,
-    body: &mut RoomCommit,
-    timeline: &mut Vec<TimelineEvent>,
-    news: Vec<OwnedEventId>,
-) {
+pub fn announce(txn: &mut Txn, body: &mut RoomCommit, news: Vec<OwnedEventId>) {
     body.gap = true;
-    if txn.format() < Format(7) {
-        let (previous, _) = totals::stamped_at(txn, &body.room, THIS_COMMIT);
-        let named = news.chunks(MESSAGES_A_NOTICE).chain(news.is_empty().then_some(&[][..]));
-        let notice =
-            |(ids, part)| TimelineEvent::late_notice(ids, format!("{}.{part}", previous.0));
-        timeline.splice(..0, named.zip(0..).map(notice));
-        return;
-    }
     body.totals.late_listings = body.totals.late_listings.wrapping_add(1).max(1);
     if !news.is_empty() {
         NEWS.put(txn, (&body.room, THIS_COMMIT, INDEX), &news);

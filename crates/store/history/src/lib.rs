@@ -114,7 +114,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
                 let mut roster = members::roster(view, &ours);
                 roster.extend(absences::ends(view));
                 sources.read().iter().for_each(|add| add(view, &mut roster));
-                roster.merge(&halyard_model::Roster::new(view.format()));
+                roster.merge(&halyard_model::Roster::whole());
                 roster
             }))
         })

@@ -5,7 +5,7 @@
 
 use std::io;
 
-use halyard_model::{Delta, Format, Membership, Replaced, Result, StateKey};
+use halyard_model::{Delta, Membership, Replaced, Result, StateKey};
 use halyard_partition::{Builder, Job, THIS_COMMIT, Txn, amending::Later};
 use halyard_protocol::{ordered, request};
 use itertools::Itertools;
@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{HistoryMemo, RoomChange, commit, state, totals};
 
-const SINCE: Format = Format(7);
 const KEYS_A_COMMIT: usize = 128;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,9 +42,6 @@ fn is_local_member(key: &StateKey, ours: &ServerName) -> bool {
 
 pub fn amend(later: &Later, ours: &ServerName) -> io::Result<()> {
     let restored = later.restored();
-    if restored.format() < SINCE {
-        return Ok(());
-    }
     let has_changed =
         |room: &_| totals::NEWEST.stamp(later, room).is_some_and(|it| later.is_new(it));
     for room in later.rooms(None).filter(has_changed) {

@@ -23,7 +23,7 @@ const EVENTS_A_STEP: usize = 1024;
 
 pub fn register(builder: &mut Builder) {
     let migration = Migration::of_rooms("find-lulls", extend_backwards);
-    builder.quick_query(skip).migration(migration.in_background(SkipLull::SINCE));
+    builder.quick_query(skip).migration(migration.in_background(halyard_model::Format(7)));
 }
 
 /// To be called before `events` are put in the timeline.
@@ -32,7 +32,7 @@ pub fn follow(txn: &mut Txn, room: &RoomId, events: &[TimelineEvent], memo: &mut
         memo.events_before_lull = SHORTEST;
     } else if let Some(fewer) = memo.events_before_lull.checked_sub(events.len()) {
         memo.events_before_lull = fewer;
-    } else if txn.format() >= SkipLull::SINCE {
+    } else {
         memo.events_before_lull = 0;
         let start = start_of_current(txn, room);
         LULLS.put(txn, room, &start);

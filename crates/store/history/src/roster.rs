@@ -35,7 +35,6 @@ impl Rosters {
         let mut slot = slot.lock();
         let is_recent = |kept: &Kept| {
             kept.epoch == epoch
-                && !kept.roster.is_older_than(view.format())
                 && kept.halvings == view.halvings()
                 && view.upto().0 <= kept.upto.0 + COMMITS_REPLAYED_MAX
         };

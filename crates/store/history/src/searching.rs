@@ -8,10 +8,7 @@ use std::ops::Bound::{Excluded, Included};
 
 use halyard_model::{CommitNo, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
-use halyard_protocol::{
-    history::Entry,
-    search::{Key, SINCE},
-};
+use halyard_protocol::{history::Entry, search::Key};
 use ruma::{OwnedRoomId, RoomId};
 
 pub use crate::{erased_users::all as erased_users, members::room_of, state::membership_at};
@@ -31,11 +28,7 @@ pub(crate) fn note(
     room: &RoomId,
     Stored { shown, place, in_timeline, .. }: &Stored,
 ) {
-    if *in_timeline
-        && place.commit != THIS_COMMIT
-        && Key::of_kind(&shown.event.kind).is_some()
-        && txn.format() >= SINCE
-    {
+    if *in_timeline && place.commit != THIS_COMMIT && Key::of_kind(&shown.event.kind).is_some() {
         REVISIONS.put(txn, (room, THIS_COMMIT, place.commit, place.index), &());
     }
 }

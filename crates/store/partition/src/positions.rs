@@ -10,8 +10,6 @@ use crate::{Rows, Table, TableNo, ledger::Target};
 
 /// By the first commit of each run.
 const RUNS: Table<CommitNo, Vec<Position>> = Table::new(TableNo::PositionRuns);
-/// By the position of each run's first commit. Only release 0.5.0 reads it, to which a node may go back.
-const RUN_STARTS: Table<(Position,), CommitNo> = Table::new(TableNo::PositionRunStarts);
 
 const RUN_LENGTH: u64 = 32;
 /// They take up to 3 MB.
@@ -28,7 +26,6 @@ pub(crate) fn record(target: &mut impl Target, recorded: &mut CommitNo, mut new:
     while !new.is_empty() {
         let (first, place) = locate(recorded.next()).expect("it follows another");
         let mut run = if place == 0 {
-            target.write(RUN_STARTS.change((new[0],), Some(&first)), first);
             Vec::new()
         } else {
             RUNS.stamped_with(first, |key| target.get(key)).expect("the run has begun").1
@@ -73,8 +70,8 @@ impl KnownRuns {
 
 /// The newest commit up to `last` that `is_early`, which holds for all commits before some point.
 ///
-/// It bisects at multiples of powers of two, so that searches share the runs that they read. A scan of
-/// [`RUN_STARTS`] would read a block from each of the tree's files.
+/// It bisects at multiples of powers of two, so that searches share the runs that they read. A scan
+/// would read a block from each of the tree's files.
 pub(crate) fn newest(last: CommitNo, is_early: impl Fn(CommitNo) -> bool) -> CommitNo {
     let bits = (0..u64::BITS - last.0.leading_zeros()).rev();
     bits.fold(CommitNo(0), |found, bit| {

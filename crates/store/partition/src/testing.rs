@@ -325,6 +325,13 @@ impl MemoryPartition {
         self.applied.extend(rows);
     }
 
+    /// Leaves the table empty, as a release did that lacked it.
+    pub fn forget(&mut self, table: crate::TableNo) {
+        for key in Vec::from_iter(self.newest_rows().keys_in(&[table.name(0)])) {
+            self.applied.remove(&key);
+        }
+    }
+
     /// What a change of leader does.
     pub fn drop_memos(&mut self) {
         self.memos.clear();

@@ -175,7 +175,6 @@ pub fn receive_from(server: &Server, txn: &mut Txn, command: ReceiveFrom) -> Res
 }
 
 pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) -> Result<Received> {
-    crate::shut_out::require_format(txn, &command)?;
     if matches!(command.source, Source::RemoteJoin(_) | Source::Handshake) {
         command.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
     }

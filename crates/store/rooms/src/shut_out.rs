@@ -1,20 +1,12 @@
 //! The [hidden](halyard_model::Event::is_hidden) messages of servers that were shut out.
 
 use halyard_graph::Server;
-use halyard_model::{Error, Format, Result};
+use halyard_model::Result;
 use halyard_partition::{Txn, View};
-use halyard_protocol::rooms::{FindHidden, ReceiveEvents, ShowHidden};
+use halyard_protocol::rooms::{FindHidden, ShowHidden};
 use ruma::{OwnedEventId, OwnedServerName};
 
 use crate::{queries::read, turn::Turn};
-
-/// A sync node may hear of the format moments before this partition has it.
-pub fn require_format(txn: &Txn, request: &ReceiveEvents) -> Result<()> {
-    match request.shut_out.get().is_some_and(|it| !it.is_empty()) && txn.format() < Format(7) {
-        true => Err(Error::unavailable("the upgrade is being finalized")),
-        false => Ok(()),
-    }
-}
 
 pub fn find(
     server: &Server,

@@ -15,7 +15,6 @@ use anyhow::{Result, ensure};
 use halyard_cluster::Cluster;
 use halyard_model::{CommitNo, Frontier, Horizon, PartitionId};
 use halyard_partition::{Store, View};
-use halyard_protocol::search::SINCE;
 use halyard_replica::{Disk, GroupId, WallTime, erasure_wait};
 use parking_lot::Mutex;
 use ruma::OwnedRoomId;
@@ -258,7 +257,7 @@ impl Keeper {
         let log = self.cluster.frontier().await.ok()?;
         (partition.0 < log.map.partition_count()).then_some(())?;
         let view = self.store.view(partition, log.horizon(partition)).await.ok()?;
-        (view.format() >= SINCE && view.require_exact().is_ok()).then_some(())?;
+        view.require_exact().ok()?;
         let (folder, spare_bytes) = (self.folder_of(partition), self.disk.spare_bytes());
         let was_damaged = upkeep.index.as_ref().is_some_and(Index::is_damaged);
         let (mut lent, vouching) = (take(upkeep), log.clone());

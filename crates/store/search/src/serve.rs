@@ -8,11 +8,11 @@ use std::{
 };
 
 use halyard_cluster::Cluster;
-use halyard_model::{CommitNo, Error, PartitionId, Result};
+use halyard_model::{Error, PartitionId, Result};
 use halyard_partition::{Store, View};
 use halyard_protocol::{
     Declined, Measured, Query, Read,
-    search::{Found, KeepIndex, SINCE, SearchRooms},
+    search::{Found, KeepIndex, SearchRooms},
 };
 use halyard_replica::Disk;
 use tokio::time::timeout;
@@ -105,10 +105,6 @@ impl Searches {
         index: Option<Snapshot>,
         query: Arc<SearchRooms>,
     ) -> Result<Outcome> {
-        // A partition takes on the format with its first commit, and has nothing to find before.
-        if view.format() < SINCE && view.upto() > CommitNo(0) {
-            return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
-        }
         let running = self.places.run_for(&query.user).await?;
         let work = move || {
             let _running = running;

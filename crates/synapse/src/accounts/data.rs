@@ -4,10 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use halyard_model::{AccountData, Json};
-use halyard_protocol::{
-    accounts::{PROFILE_FIELDS_SINCE, ProfileFields},
-    moving::AccountPart,
-};
+use halyard_protocol::{accounts::ProfileFields, moving::AccountPart};
 use halyard_rules::PUSH_RULES;
 use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedUserId, UserId, push::Ruleset};
@@ -85,11 +82,6 @@ impl Batch<'_> {
 
     pub(super) async fn add_profile_fields(&mut self) -> Result<()> {
         let rows: Vec<(OwnedUserId, Value)> = self.pass.database.rows(FIELDS, &self.users).await?;
-        let cluster = self.pass.target.cluster.as_ref();
-        if cluster.is_some_and(|it| it.format() < PROFILE_FIELDS_SINCE) {
-            self.pass.report.left_behind(FIELDS_NAME, rows.len());
-            return Ok(());
-        }
         let mut all = BTreeMap::<_, ProfileFields>::new();
         for account in self.accounts.values().filter(|it| it.notes.contains_key(FIELDS_NAME)) {
             all.entry(account.user.clone()).or_default();

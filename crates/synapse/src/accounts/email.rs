@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use halyard_protocol::email::{AddAddress, Address, ListedAddress, Listing, SINCE};
+use halyard_protocol::email::{AddAddress, Address, ListedAddress, Listing};
 use itertools::Itertools;
 use ruma::OwnedUserId;
 
@@ -26,10 +26,6 @@ pub async fn copy(pass: &Arc<Pass>, taken: &Taken) -> Result<()> {
         None => pass.database.rows(ADDRESSES, &[]).await?,
     };
     rows.retain(|(user, ..)| taken.get(user) == Some(&true));
-    if pass.target.cluster.as_ref().is_some_and(|it| it.format() < SINCE) {
-        pass.report.left_behind(NAME, rows.len());
-        return Ok(());
-    }
     let mut sound = Vec::new();
     for (user, text, added_ts, validated_ts) in rows {
         let Ok(address) = Address::parse(&text) else {

@@ -66,8 +66,6 @@ pub use crate::{
     viewing::{Showing, Sight, Told, Viewer, offline},
 };
 
-/// Tokens and workers' messages have presence from this format on.
-pub const SINCE: Format = Format(7);
 /// From this format on, no worker needs the table to list users' rooms.
 pub const WITHOUT_ROOMS_SINCE: Format = Format(8);
 /// How often a worker is to call [`Presence::tick`], and to talk to its parent.

@@ -118,7 +118,7 @@ impl Sightings {
                 if cluster.is_down(cluster.partition_of(note.user.as_str())) {
                     continue;
                 }
-                if cluster.format() < NoteUse::SINCE || cluster.write(note.clone()).await.is_ok() {
+                if cluster.write(note.clone()).await.is_ok() {
                     self.forget(&note);
                 }
             }

@@ -96,7 +96,7 @@ impl Cluster {
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::{Deal, Format};
+    use halyard_model::Deal;
 
     use super::*;
 
@@ -109,7 +109,6 @@ mod tests {
         let (licence, workers) = (Licence::first_of(1), ["a", "b"].map(String::from));
         map.set_licence(licence, Some("a".into()));
         assert!((0..100).all(|_| scoping.tick(&map, "a", licence).is_none()), "there is no deal");
-        map.raise_format(Format(7));
         map.set_deal(Deal::even(&workers).into());
         let next = |scoping: &mut Scoping, map: &ClusterMap| {
             (0..=TICKS_FOR_VISITORS * 2).find_map(|_| scoping.tick(map, "a", licence))

@@ -1,13 +1,11 @@
 //! An account's dehydrated device (MSC3814), which collects room keys while no other is logged in.
 
-use halyard_model::{Format, Json};
+use halyard_model::Json;
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use super::{Login, UploadKeys};
 use crate::{Owned, ordered, request};
-
-pub const DEHYDRATION_SINCE: Format = Format(7);
 
 /// Makes the device with its keys, and deletes the one that it replaces.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -179,10 +179,6 @@ pub struct NoteUse {
 request!(Command NoteUse by user -> ());
 crate::ordered!(ByState: NoteUse);
 
-impl NoteUse {
-    pub const SINCE: halyard_model::Format = halyard_model::Format(7);
-}
-
 /// Each device's latest [`NoteUse`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListUses {

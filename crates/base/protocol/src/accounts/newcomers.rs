@@ -16,6 +16,8 @@ pub enum NewAccount {
 }
 
 impl NewAccount {
+    pub const FOR_OWNER_SINCE: Format = Format(8);
+
     pub fn user(&self) -> &UserId {
         let (Self::Own(CreateAccount { user, .. })
         | Self::ForOwner(CreateAccount { user, .. })
@@ -26,8 +28,8 @@ impl NewAccount {
     /// The format from which a [`CreateNewcomer`] may hold it.
     pub fn since(&self) -> Format {
         match self {
-            Self::Own(_) | Self::ForProvider(_) => Format(7),
-            Self::ForOwner(_) => Format(8),
+            Self::Own(_) | Self::ForProvider(_) => Format::OLDEST_WRITTEN,
+            Self::ForOwner(_) => Self::FOR_OWNER_SINCE,
         }
     }
 }

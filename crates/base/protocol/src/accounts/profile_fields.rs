@@ -3,13 +3,11 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{Format, Json};
+use halyard_model::Json;
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
 use crate::{ordered, request};
-
-pub const PROFILE_FIELDS_SINCE: Format = Format(7);
 
 pub type ProfileFields = BTreeMap<String, Json>;
 

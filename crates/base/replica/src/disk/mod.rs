@@ -218,6 +218,11 @@ impl Disk {
         })))
     }
 
+    /// As [`Self::format`], without opening it, which would raise one that this build cannot write.
+    pub fn format_while_closed(config: &DiskConfig) -> Result<halyard_model::Format, OpenError> {
+        Directory::lock(config)?.format()
+    }
+
     /// The latest of which it may hold anything. That is the cluster's format and not the build's, so
     /// the release before can open it until the upgrade is finalized.
     pub fn format(&self) -> Result<halyard_model::Format, OpenError> {

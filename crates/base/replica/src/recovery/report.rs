@@ -6,7 +6,7 @@ use std::{
 };
 
 use halyard_health::{LATE, Load, Reading};
-use halyard_model::{Added, Format};
+use halyard_model::Added;
 use serde::{Deserialize, Serialize};
 
 use super::{State, arbiters::Rider, pledges::Pledge, rivals::Rivalry};
@@ -64,16 +64,16 @@ pub struct Report {
 /// A node's [`Load`]. It is the last of a report that is sent.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
-    /// All that format 6 has: the node's longest recent wait.
+    /// The node's longest recent wait. A peer sends only this until it knows that the cluster has format 7.
     wait: Duration,
     unused: [Duration; 3],
     load: Added<Load, 7>,
 }
 
 impl Standing {
-    pub fn new(load: Load, cluster: Format) -> Self {
+    pub fn new(load: Load) -> Self {
         let wait = load.reading.wait().max(load.reading.worst);
-        Self { wait, unused: Default::default(), load: Added::if_allowed(cluster, load) }
+        Self { wait, unused: Default::default(), load: Added::new(load) }
     }
 
     pub fn load(&self) -> Load {

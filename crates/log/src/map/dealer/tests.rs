@@ -27,7 +27,6 @@ impl World {
     /// The zones take turns.
     fn settled(workers: usize, zones: usize) -> Self {
         let mut world = Self::default();
-        world.map.raise_format(Format(7));
         (0..workers).for_each(|it| world.join(it, (zones > 0).then(|| it % zones)));
         world.seconds(6);
         (world.cold_swaps, world.most_bytes) = (0, 0);
@@ -136,15 +135,6 @@ fn many_idle_workers_come_to_own_a_range_each_and_a_death_shifts_none() {
         world.seconds(65);
         assert!((0..40).all(|it| is_at_home(&world, it) == (it != 7)));
     }
-}
-
-#[test]
-fn there_is_no_deal_before_format_7() {
-    let mut world = World::default();
-    world.join(0, None);
-    world.seconds(2);
-    assert_eq!(world.map.deal(), None);
-    assert_eq!(world.map.deal_or_even().owner(Shard(9)), Some("sync-0"));
 }
 
 #[test]

@@ -52,7 +52,7 @@ mod tests {
     use std::sync::Arc;
 
     use halyard_cluster::{shards::Strain, warmth::Warmth};
-    use halyard_model::{ClusterMap, Deal, Format, Node, Role};
+    use halyard_model::{ClusterMap, Deal, Node, Role};
 
     use super::*;
     use crate::map::{TICK, dealer::Dealer, relief::Relief};
@@ -72,7 +72,6 @@ mod tests {
     impl World {
         fn settled() -> Self {
             let (mut map, dealer, relief) = <(ClusterMap, _, _)>::default();
-            map.raise_format(Format(7));
             map.nodes.extend((0..12).map(|nth| (name(nth), Node::new("", [Role::Sync]))));
             let mut world = Self { map, dealer, relief, now: Instant::now() };
             // Their first start counts as a return.

@@ -3,7 +3,7 @@ mod together;
 use std::sync::Arc;
 
 use halyard_cluster::warmth::Warmth;
-use halyard_model::{ClusterMap, Format, Node, Role};
+use halyard_model::{ClusterMap, Node, Role};
 
 use super::*;
 use crate::map::dealer::Dealer;
@@ -37,7 +37,6 @@ fn name(nth: usize) -> String {
 impl<const N: usize> World<N> {
     fn settled(speeds: [f32; N]) -> Self {
         let (mut map, dealer, relief) = <(ClusterMap, _, _)>::default();
-        map.raise_format(Format(7));
         map.nodes.extend((0..N).map(|nth| (name(nth), Node::new("", [Role::Sync]))));
         let (history, now) = (vec![[4096 / N; N]; TICKS_TO_ARRIVE], Instant::now());
         let backlogs = [Duration::ZERO; N];

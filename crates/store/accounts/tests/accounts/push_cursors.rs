@@ -93,7 +93,7 @@ fn a_mark_that_is_followed_outlasts_a_sweep_and_a_split() {
 #[test]
 fn a_shards_pushers_are_found_without_reading_the_others() {
     let mut store = with_pushers(&["old"]);
-    store.finalize();
+    store.forget(halyard_partition::TableNo::PushersByShard);
     let before = store.position();
     store.migrate("pushers-by-shard").unwrap();
     let late = store.read_at(before, FindPushers::InSlots(vec![push_slots(&ann())[1]]));

@@ -149,8 +149,8 @@ fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
 fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them() {
     let mut store = with_devices(&["PHONE"]);
     let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&ann())] };
-    assert_eq!(store.read(ReadPasses(shards.clone())), Ok(vec![]), "format 6 lists none");
-    store.finalize();
+    store.forget(halyard_partition::TableNo::DevicesByShard);
+    assert_eq!(store.read(ReadPasses(shards.clone())), Ok(vec![]), "format 6 listed none");
     store.migrate("devices-by-shard").unwrap();
     log_in(&mut store, "TABLET");
     let first = store.position();

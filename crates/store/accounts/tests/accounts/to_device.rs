@@ -82,12 +82,11 @@ fn an_acknowledgement_deletes_only_what_that_device_has_seen() {
 }
 
 #[test]
-fn workers_hear_what_an_acknowledgement_has_deleted_once_they_all_know_the_format() {
+fn workers_hear_what_an_acknowledgement_has_deleted() {
     let mut store = with_devices(&["PHONE"]);
     (0..2).for_each(|number| send(&mut store, None, number));
-    let start = store.position();
     acknowledge(&mut store, "PHONE", 1);
-    store.finalize();
+    let start = store.position();
     (0..2).for_each(|_| acknowledge(&mut store, "PHONE", 1000));
     let told = published(&store, start);
     assert!(matches!(&told[..], [AccountChange::Acknowledged(device, 2)] if device == "PHONE"));

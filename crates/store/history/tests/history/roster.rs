@@ -65,9 +65,9 @@ fn the_seats_from_before_format_7_are_listed_by_a_migration_of_many_steps() {
     room.send([member("invited", "cara", "invite")]);
     let shards = Vec::from_iter((0..Shard::COUNT).map(Shard));
     let query = ReadSeats(Shards { partition: PartitionId(0), shards });
+    room.0.forget(halyard_partition::TableNo::SeatsByShard);
     assert_eq!(room.0.read(query.clone()), Ok(vec![]));
 
-    room.0.finalize();
     room.send([member("went", "left", "leave")]);
     room.0.migrate("seats-by-shard").unwrap();
     let seats = room.0.read(query).unwrap();

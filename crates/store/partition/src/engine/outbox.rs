@@ -52,8 +52,6 @@ impl Outbox {
         records: impl IntoIterator<Item = (CommitRecord, Option<Parcel>, Option<Bytes>)>,
     ) {
         self.unordered.extend(records.into_iter().map(|(record, parcel, outgoing)| {
-            let outgoing =
-                outgoing.filter(|_| self.cluster.map().format() >= Parcel::OUTGOING_SINCE);
             let outgoing = outgoing.and_then(|row| Parcel::of_outgoing(&record, row));
             let (generation, id) = (self.generation, parcel.as_ref().map(|parcel| parcel.id));
             (CommitRecord { generation, parcel: id, ..record }, [parcel, outgoing])

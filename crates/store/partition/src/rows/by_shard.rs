@@ -8,8 +8,8 @@ use crate::Txn;
 
 /// A set of users, each with something of theirs, such as a device. Queries read it as of their horizon.
 ///
-/// It is empty before format 7, and lacks older entries until a migration has added them. So it suits
-/// only readers who can do with a part.
+/// It lacks entries from before format 7 until a migration has added them. So it suits only
+/// readers who can do with a part.
 pub struct ByShard<K>(Table<(String, OwnedUserId, K), ()>);
 
 pub const BY_SHARD_SINCE: Format = Format(7);
@@ -27,7 +27,7 @@ impl<K: Key> ByShard<K> {
     pub fn set(&self, txn: &mut Txn, user: &UserId, own: impl AsKey<Key = K>, is_listed: bool) {
         let key = (part(Shard::of(user)), user, own);
         match (self.0.contains(txn, &key), is_listed) {
-            (false, true) if txn.format() >= BY_SHARD_SINCE => self.0.put(txn, key, &()),
+            (false, true) => self.0.put(txn, key, &()),
             (true, false) => self.0.delete(txn, key),
             _ => {}
         }

@@ -18,7 +18,6 @@ pub enum TableNo {
     LedgerHead = 0,
     Commits = 1,
     PositionRuns = 2,
-    PositionRunStarts = 3,
     CommandReplies = 4,
     Jobs = 5,
     DeferredPieces = 6,
@@ -111,7 +110,6 @@ pub enum TableNo {
     Shutdowns = 770,
     WholePurges = 1140,
     DueLeaves = 1141,
-    LogoutsOfAll = 1142,
     Evicted = 771,
     RedactionTasks = 772,
     TimeNotes = 780,
@@ -273,6 +271,8 @@ pub enum TableNo {
     SignedUsers = 126,
     DeliveryOrder = 134,
     CommitTimes = 658,
+    PositionRunStarts = 3,
+    LogoutsOfAll = 1142,
 
     // For tests
     Test1 = 240,
@@ -294,7 +294,7 @@ const PARTS: u8 = 4;
 
 impl TableNo {
     /// The two bytes in a stored key. The second is below 255, so that every key has a successor.
-    pub(super) const fn name(self, part: u8) -> TableName {
+    pub(crate) const fn name(self, part: u8) -> TableName {
         let [high, low] = (self as u16).to_be_bytes();
         assert!(part < PARTS && high < u8::MAX / PARTS);
         [low, high * PARTS + part]

@@ -251,9 +251,7 @@ fn a_message_that_is_sent_after_its_child_makes_the_timeline_limited_at_once() {
             (scene.history.room.clone(), Cursor::end_of(scene.partition.position()));
         let told = scene.push(&[&late]).unwrap();
         assert!(told.gap);
-        // The release before knows only a notice in the timeline.
-        let expected = if is_finalized { (0, 1) } else { (1, 0) };
-        assert_eq!((told.timeline.len(), told.totals.late_listings), expected);
+        assert_eq!((told.timeline.len(), told.totals.late_listings), (0, 1));
 
         let next = scene.history.append(message(BOB, "next"));
         assert!(!scene.push(&[&next]).unwrap().gap);

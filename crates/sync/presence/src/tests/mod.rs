@@ -404,7 +404,7 @@ async fn an_announcement_is_repeated_until_all_its_rooms_have_been_read() {
 #[tokio::test(start_paused = true)]
 async fn the_table_lists_rooms_for_older_workers_until_the_cluster_has_none() {
     let mut world = World::new(2);
-    world.format = SINCE;
+    world.format = Format(7);
     world.set_members("one", [0]);
     world.connect(0, 0);
     let listed =

@@ -14,7 +14,6 @@ use std::{
 
 use halyard_answer::sliding::is_listed;
 use halyard_budget::{self as budget, Principal};
-use halyard_cluster::read_batches::ReadBatch;
 use halyard_model::{Error, PartitionId, Position};
 use tokio::time::{Instant, timeout};
 
@@ -79,11 +78,10 @@ impl<B: Backend> Poll<'_, B> {
     }
 
     fn kind(&self) -> Kind {
-        let has_batches = self.shared.published.now().map.format() >= ReadBatch::SINCE;
         match self.held_upto() {
             _ if self.is_handover() => Kind::Handover,
-            Some(_) if has_batches => Kind::Return,
-            _ => Kind::Whole,
+            Some(_) => Kind::Return,
+            None => Kind::Whole,
         }
     }
 

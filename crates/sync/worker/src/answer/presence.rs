@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use halyard_answer::{Filter, Settings, SyncToken};
 use halyard_model::{Frontier, Position, Session};
 use halyard_presence::{
-    Local, Mark, OwnRoom, OwnRooms, Presence, SINCE, Showing, Sight, State, Stay, Told, Viewer,
+    Local, Mark, OwnRoom, OwnRooms, Presence, Showing, Sight, State, Stay, Told, Viewer,
     carried_over, offline, position_of,
 };
 use ruma::{OwnedUserId, UserId};
@@ -75,8 +75,6 @@ impl<B: Backend> Poll<'_, B> {
     /// `None` while presence is off.
     fn presence<'u>(&self, user: &'u User) -> Option<(&Arc<Presence>, &'u Arc<Local>)> {
         let presence = self.shared.config.presence.as_ref()?;
-        let is_allowed = || self.shared.published.now().map.format() >= SINCE;
-        (user.presence.get().is_some() || is_allowed()).then_some(())?;
         Some((presence, user.presence.get_or_init(|| presence.local(&user.id))))
     }
 

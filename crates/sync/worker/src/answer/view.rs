@@ -404,7 +404,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
 
     async fn skip_lull(&self, before: Cursor) -> Result<Cursor> {
         let is_in_memory = self.recent().is_some_and(|recent| before.position > recent.from);
-        if is_in_memory || self.frontier.map.format() < SkipLull::SINCE {
+        if is_in_memory {
             return Ok(before);
         }
         let read = || async move {

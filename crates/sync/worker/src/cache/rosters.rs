@@ -37,7 +37,7 @@ impl Rosters {
         // Workers that start together must not all ask the same stores first.
         missing.shuffle(&mut rand::rng());
         let begin = |id| {
-            if may_have_commits(&id) { Roster::default() } else { Roster::new(since.map.format()) }
+            if may_have_commits(&id) { Roster::default() } else { Roster::whole() }
         };
         let by_partition = ids().map(begin).collect();
         Self { by_partition, missing, since, inherited: BTreeMap::new(), halved: BTreeMap::new() }

@@ -122,9 +122,6 @@ impl<B: Backend> Following<B> {
         if !batch.frontier_after.has_owners_of(&self.shared.published.now()) {
             self.shared.backend.run(load::narrow_rosters(self.shared.clone()));
         }
-        if batch.frontier_after.map.format() > self.shared.published.now().map.format() {
-            self.shared.backend.run(load::renew_rosters(self.shared.clone()));
-        }
         let is_new_map =
             batch.frontier_after.map.version != self.shared.published.now().map.version;
         self.shared.published.set(batch.frontier_after.clone());

@@ -13,7 +13,7 @@ mod writers;
 use std::sync::Arc;
 
 pub use batches::{PATIENCE, pause_after_failure};
-pub use rosters::{fetch_missing, lend_roster, narrow_rosters, renew_rosters};
+pub use rosters::{fetch_missing, lend_roster, narrow_rosters};
 pub use users::rooms_of;
 
 use crate::{

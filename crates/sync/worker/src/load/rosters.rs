@@ -11,7 +11,7 @@ use futures::{
     stream,
 };
 use halyard_answer::Few;
-use halyard_model::{CommitNo, Error, Frontier, Hint, PartitionId, Result, Role, Roster};
+use halyard_model::{Error, Frontier, Hint, PartitionId, Result, Role, Roster};
 use halyard_protocol::history::ReadRoster;
 use rand::seq::{IndexedRandom, SliceRandom};
 use ruma::UserId;
@@ -63,13 +63,13 @@ pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
     renew_rosters(shared).await;
 }
 
-/// Reads again each roster that is from before the cluster's format, and so shows too little.
-pub async fn renew_rosters<B: Backend>(shared: Arc<Shared<B>>) {
+/// Reads again each roster that the log began before format 6, and that so shows too little.
+async fn renew_rosters<B: Backend>(shared: Arc<Shared<B>>) {
     let (shared, since) = (&shared, &shared.directory.read().rosters.since.clone());
-    let is_old = |Directory { rosters, routed, .. }: &Directory, id: PartitionId| {
+    let is_old = |Directory { rosters, .. }: &Directory, id: PartitionId| {
         Arc::ptr_eq(&rosters.since, since)
             && !rosters.missing.contains(&id)
-            && rosters.by_partition[usize::from(id.0)].is_older_than(routed.map.format())
+            && !rosters.by_partition[usize::from(id.0)].shows_takedowns()
     };
     let renew = |partition| async move {
         let at = shared.directory.read().routed.clone();
@@ -89,7 +89,7 @@ pub async fn renew_rosters<B: Backend>(shared: Arc<Shared<B>>) {
         if old.is_empty() {
             return;
         }
-        // Partitions rise moments after the map, and every worker hears of that at once.
+        // Every worker may have started at once.
         sleep(RENEW_EVERY.mul_f32(rand::random_range(0.5..1.5))).await;
         let up = old.into_iter().filter(|id| !shared.backend.is_down(*id));
         stream::iter(Vec::from_iter(up)).for_each_concurrent(FETCHES_AT_ONCE, renew).await;
@@ -102,12 +102,7 @@ async fn read_own<B: Backend>(
     partition: PartitionId,
 ) -> Result<Arc<Roster>> {
     let query = ReadRoster { partition, epoch: at.epoch };
-    let mut roster = shared.backend.read(at, partition, query).await?;
-    // A partition learns the format with its first commit.
-    if at.horizon(partition).ordered.commit == CommitNo(0) {
-        Arc::make_mut(&mut roster).merge(&Roster::new(at.map.format()));
-    }
-    Ok(roster)
+    shared.backend.read(at, partition, query).await
 }
 
 async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition: PartitionId) {

@@ -1,9 +1,6 @@
 //! `bump_stamp`, when much has happened since the last message.
 
-use std::sync::Arc;
-
 use halyard_model::{Position, Visibility};
-use halyard_protocol::history::SkipLull;
 use serde_json::json;
 
 use crate::{slider::Slider, sliding::*, world::*};
@@ -21,23 +18,15 @@ async fn first_stamp(world: &World) -> Position {
 
 #[tokio::test(start_paused = true)]
 async fn any_number_of_joins_leave_the_stamp_alone() {
-    let reads_with = async |has_lulls: bool| {
-        let (world, mut ann) = with_rooms(1);
-        if has_lulls {
-            let frontier = &mut world.lock().frontier;
-            Arc::make_mut(&mut Arc::make_mut(frontier).map).raise_format(SkipLull::SINCE);
-        }
-        world.send("0", [message("bob", "last")]);
-        let (said, worker) = (world.position(), world.worker());
-        ann.sync(&worker, &room_list(0)).await;
-        crowd_joins(&world);
-        assert!(entry(&ann.sync(&worker, &room_list(0)).await, "0")["bump_stamp"].is_null());
-        world.lock().reads.clear();
-        assert_eq!(first_stamp(&world).await, said);
-        world.lock().reads.iter().filter(|name| name.contains("Timeline")).count()
-    };
-    assert!(reads_with(false).await > 10);
-    assert_eq!(reads_with(true).await, 3);
+    let (world, mut ann) = with_rooms(1);
+    world.send("0", [message("bob", "last")]);
+    let (said, worker) = (world.position(), world.worker());
+    ann.sync(&worker, &room_list(0)).await;
+    crowd_joins(&world);
+    assert!(entry(&ann.sync(&worker, &room_list(0)).await, "0")["bump_stamp"].is_null());
+    world.lock().reads.clear();
+    assert_eq!(first_stamp(&world).await, said);
+    assert_eq!(world.lock().reads.iter().filter(|name| name.contains("Timeline")).count(), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,7 +86,7 @@ impl History {
                 all
             },
             ReadRoster: |_| {
-                let mut roster = Roster::new(Format::NEWEST);
+                let mut roster = Roster::whole();
                 let deltas = here().flat_map(|body| &body.deltas);
                 roster.extend(deltas.map(|delta| Hint::of(&delta.key.key)));
                 Arc::new(roster)

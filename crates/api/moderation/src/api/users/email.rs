@@ -29,7 +29,6 @@ pub async fn check(
     }
     let mut wanted = Vec::new();
     for ThirdPartyId { address, .. } in given {
-        addresses::require_format(call.cluster())?;
         let address = Address::parse(&address)?;
         if addresses::holder(call.cluster(), &address).await?.is_some_and(|it| it.0 != user) {
             return Err(addresses::in_use(&address));

@@ -1,7 +1,9 @@
-"""What the last release stored can be searched after the finalize, and until then nothing new is sent or stored.
+"""What the last release stored can be searched, and its endpoints and commands work, both before and after the finalize.
 
 LAST_RELEASE names the last release.
 """
+
+# Begins on 0.5.0 too.
 
 import os
 
@@ -44,19 +46,17 @@ async def main() -> list[str]:
         async def reserve() -> int:
             return (await request(ann.session, "POST", f"{ann.url}/_matrix/media/v1/create", ann.token, {})).status
 
-        assert await statuses() == [404, 404, 403, 200, 200, 200, 200]
-        assert await reserve() == 404
-        commands = [["disk"], ["notice", "--all", "Hello"], ["accounts", "add-email", "ann", "ann@a.test"]]
-        for words in commands:
-            code, said = await site.admin(*words)
-            assert code == 1 and "finalize" in said, said
-        await site.must("finalize")
-        assert await eventually(are_served, 30, 0.2)
-        assert await reserve() == 403  # The endpoint is served, and says that this server has no place for media.
-        for words in commands:
-            await site.must(*words)
-        found = (await ask(*requests[0])).body["search_categories"]["room_events"]
-        return [] if found["count"] == 2 else [f"the search gave {found}"]
+        for is_finalized in False, True:
+            if is_finalized:
+                await site.must("finalize")
+            assert await eventually(are_served, 30, 0.2)
+            assert await reserve() == 403  # The endpoint is served, and says that this server has no place for media.
+            for words in ["disk"], ["notice", "--all", "Hello"], ["accounts", "add-email", "ann", "ann@a.test"]:
+                await site.must(*words)
+            found = (await ask(*requests[0])).body["search_categories"]["room_events"]
+            if found["count"] != 2:
+                return [f"the search gave {found}"]
+        return []
 
 
 run(main)
