@@ -1,6 +1,10 @@
 //! Kills a server in the middle of its upgrade.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Result, bail};
 use halyard_model::Format;
@@ -83,25 +87,35 @@ pub async fn while_marking(server: &mut Launched, failpoints: &Failpoints) -> Re
     Ok(())
 }
 
+/// Waits until the status's lines on migrations no longer change, and are `wanted`.
+async fn until_stuck(folder: PathBuf, wanted: impl Fn(&str) -> bool) -> Result<()> {
+    let mut status = Command::new(THIS_RELEASE);
+    status.args(["admin", "--dir"]).arg(folder).arg("status").kill_on_drop(true);
+    let mut before = String::new();
+    loop {
+        let report = String::from_utf8(status.output().await?.stdout)?;
+        let now = String::from_iter(report.lines().filter(|it| it.contains("is migrating")));
+        if now == before && wanted(&now) {
+            return Ok(());
+        }
+        before = now;
+        sleep(Duration::from_millis(200)).await;
+    }
+}
+
 /// Once the status shows a migration under way, and no longer changes.
 pub async fn while_migrating(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
-    let mut status = Command::new(THIS_RELEASE);
-    status.args(["admin", "--dir"]).arg(server.data_dir()).arg("status").kill_on_drop(true);
     failpoints.hang_after(1)?;
-    let stuck = async {
-        let mut before = Vec::new();
-        loop {
-            let report = String::from_utf8(status.output().await?.stdout)?;
-            let now = report.lines().filter(|it| it.contains("is migrating"));
-            let now = Vec::from_iter(now.map(str::to_owned));
-            let shows = |words| now.iter().any(|line: &String| line.contains(words));
-            if now == before && shows("before it serves") && shows(" done") {
-                return Ok(());
-            }
-            before = now;
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    crash_at(server, stuck).await?;
+    let is_begun = |lines: &str| lines.contains("before it serves") && lines.contains(" done");
+    crash_at(server, until_stuck(server.data_dir(), is_begun)).await?;
+    Ok(fs::write(&failpoints.0, "")?)
+}
+
+/// The same for the migrations to the oldest format that it writes, during which it serves.
+pub async fn while_serving(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
+    failpoints.hang_after(1)?;
+    server.restart().await?;
+    until_stuck(server.data_dir(), |lines| lines.contains("while it serves")).await?;
+    server.kill_all();
     Ok(fs::write(&failpoints.0, "")?)
 }

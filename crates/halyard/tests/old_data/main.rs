@@ -21,6 +21,7 @@ mod writers;
 use std::{env, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use halyard_model::Format;
 use halyard_replica::FORMAT_VERSION;
 use halyard_sim::{Device, Launched, Method};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -137,6 +138,7 @@ async fn upgrade(
     from: Kind,
     release: &str,
 ) -> Result<()> {
+    let has_older_format = release < Format::RELEASE_OF_OLDEST_WRITTEN || from == Kind::Unfinalized;
     let migrates_before_it_serves = ["0.1.0", "0.2.0", "0.3.0"].contains(&release);
     let backup = server.data_dir().join("backup").display().to_string();
     // It has other addresses than it had.
@@ -150,6 +152,10 @@ async fn upgrade(
     }
     if migrates_before_it_serves {
         crashes::while_migrating(server, &outside.failpoints).await?;
+    } else if has_older_format {
+        crashes::while_serving(server, &outside.failpoints).await?;
+    }
+    if has_older_format {
         server.restart().await?;
         server.settle().await?;
     }
