@@ -109,7 +109,7 @@ def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> I
 
 
 def older_release(stage: str) -> Iterator[Job]:
-    """The scripts about an older release's data, which opens directly once its nodes have stopped."""
+    """The scripts about an older release's data, which opens directly once it has stopped."""
     release = stage.removeprefix("from_").replace("_", ".")
     for path in sorted(SCRIPTS.glob("upgraded/**/*.py")):
         if path.parent.name == stage or f"# Begins on {release} too." in path.read_text():
@@ -121,7 +121,12 @@ def last_release(stage: str) -> Iterator[Job]:
     if not LAST_RELEASE.exists():
         print("Not played: this checkout lacks the history that holds the last release.")
         return
-    yield from rust_tests(stage, "-E", "(binary(upgrade) | binary(old_data)) & test(last_release)", "--run-ignored=all")
+    yield from rust_tests(
+        stage,
+        "-E",
+        "(binary(upgrade) | binary(old_data)) & test(last_release)",
+        "--run-ignored=all",
+    )
     yield from scripts(stage, of_upgrade=True)
 
 

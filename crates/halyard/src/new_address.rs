@@ -227,7 +227,10 @@ fn path(config: &Config) -> PathBuf {
 /// Over a connection of its own, so that nothing of the other cluster's reaches this node.
 async fn runs_at(config: &Config, address: &str) -> Result<bool> {
     let network = config.network("a node that has moved")?;
-    let answer = network.call(address, Inspect).await;
+    let runs = match network.call(address, Inspect).await {
+        Ok(node) => node.name == config.node.name,
+        Err(_) => crate::upgrades::runs_too_old(&network, address).await,
+    };
     network.close();
-    Ok(answer.is_ok_and(|node| node.name == config.node.name))
+    Ok(runs)
 }

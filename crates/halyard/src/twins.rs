@@ -11,7 +11,7 @@ use halyard_model::Role;
 use halyard_wire::{Kin, Network};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{config::Config, new_address::Note};
+use crate::{config::Config, new_address::Note, upgrades::runs_too_old};
 
 const ASK_EVERY: Duration = Duration::from_millis(200);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -127,7 +127,10 @@ pub fn follow_standing(config: &Config, cluster: &Cluster, mut note: Note) {
 /// Over connections of its own, so that nothing of the other cluster's reaches this node.
 async fn find_log(config: &Config, addresses: BTreeSet<String>) -> Result<Option<String>> {
     let network = config.network("a copy")?;
-    let look = async |address: String| network.call(&address, Peek).await.ok().map(|_| address);
+    let look = async |address: String| {
+        let answers = network.call(&address, Peek).await.is_ok();
+        (answers || runs_too_old(&network, &address).await).then_some(address)
+    };
     let looks = FuturesUnordered::from_iter(addresses.into_iter().map(look));
     let found = looks.filter_map(std::future::ready).next().await;
     network.close();

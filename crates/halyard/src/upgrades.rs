@@ -19,6 +19,16 @@ use crate::{config::Config, node::disk_config};
 
 const GREETING_WAIT: Duration = Duration::from_secs(5);
 
+async fn age_at(network: &Network, address: &str) -> Age {
+    let greeted = timeout(GREETING_WAIT, age_of(address, network.terms())).await;
+    greeted.ok().and_then(Result::ok).unwrap_or(Age::Unknown)
+}
+
+/// Such a node answers no call, and must not be taken for one that has stopped.
+pub async fn runs_too_old(network: &Network, address: &str) -> bool {
+    age_at(network, address).await == Age::TooOld
+}
+
 /// Opening a disk of an older format than this build writes would leave it of no use to the release
 /// that the other nodes run. So call this first.
 pub async fn keep_old_data_from_a_running_cluster(config: &Config) -> Result<()> {
@@ -33,16 +43,16 @@ pub async fn keep_old_data_from_a_running_cluster(config: &Config) -> Result<()>
     let network = &config.network(config.node.address.to_string())?;
     let nodes = config.cluster.log.iter().chain(&config.cluster.first_stores).unique_by(|it| it.0);
     let others = nodes.filter(|(name, _)| **name != config.node.name);
-    let mut ages = FuturesUnordered::from_iter(others.map(async |(name, address)| {
-        (name, timeout(GREETING_WAIT, age_of(&address.to_string(), network.terms())).await)
-    }));
+    let mut ages = FuturesUnordered::from_iter(
+        others.map(async |(name, address)| (name, age_at(network, &address.to_string()).await)),
+    );
     let mut too_old = Vec::new();
     while let Some((name, age)) = ages.next().await {
         match age {
             // This node was down during the finalize, or is not the first of a stopped cluster.
-            Ok(Ok(Age::Recent)) => return Ok(()),
-            Ok(Ok(Age::TooOld)) => too_old.push(name),
-            _ => {}
+            Age::Recent => return Ok(()),
+            Age::TooOld => too_old.push(name),
+            Age::Unknown => {}
         }
     }
     if !too_old.is_empty() {

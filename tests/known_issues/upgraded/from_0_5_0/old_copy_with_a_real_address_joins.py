@@ -24,12 +24,12 @@ def replan(twin: Site, real: Site, kept: str = "") -> None:
     twin.hand_out()
 
 
-async def is_refused(twin: Site, name: str, words: str) -> bool:
+async def is_refused(twin: Site, name: str, *texts: str) -> bool:
     async def has_ended() -> bool:
         return not twin.is_running(name)
 
     twin.start(name)
-    return await eventually(has_ended, 60) and words in twin.log(name)
+    return await eventually(has_ended, 60) and any(it in twin.log(name) for it in texts)
 
 
 async def main() -> list[str]:
@@ -53,7 +53,7 @@ async def main() -> list[str]:
         faults = ["a rehearsal may have the log's address"] * ("only new addresses" not in said)
         await real.stop("store-2")
         await twin.must("new-address", "rehearsal", on="store-2")
-        if not await is_refused(twin, "store-2", "only new addresses"):
+        if not await is_refused(twin, "store-2", "only new addresses", "an earlier release runs"):
             return [*faults, "a rehearsal's store has joined the server"]
 
         replan(twin, real)

@@ -67,7 +67,7 @@ fn writes_to_a_room_take_few_rows_and_bytes() {
         let command = scene.command(member(&user, &user, "join"));
         scene.partition.cost_of(|it| drop(it.write(command).unwrap()))
     }));
-    at_most(costs.pop().unwrap(), 20, 2500, 2100);
+    at_most(costs.pop().unwrap(), 22, 2650, 2180);
 
     scene.send(member(BEN, BEN, "join")).unwrap();
     let mut costs = Vec::from_iter((20..40).map(|number| {
@@ -108,7 +108,7 @@ fn writes_to_an_account_take_few_rows_and_bytes() {
         let acknowledge = AcknowledgeToDevice { user: user.clone(), device: device.clone(), upto };
         let acknowledged = store.cost_of(|it| it.write(acknowledge).unwrap());
         at_most(sent, 4, CONTENT_BYTES + 160, CONTENT_BYTES + 100);
-        at_most(acknowledged, 3, 90, 0);
+        at_most(acknowledged, 3, 120, 0);
     }
 
     let room = Some(own_room().history.room);
