@@ -26,7 +26,7 @@ use halyard_cluster::Cluster;
 use halyard_http::Routes;
 use halyard_model::{Error, Result};
 use halyard_protocol::files::Upload;
-pub use picture::{Size, shrink_standard_input};
+pub use picture::{Size, is_picture, shrink_standard_input};
 pub use previews::Picture;
 use ruma::UserId;
 pub use upload::route as upload_route;

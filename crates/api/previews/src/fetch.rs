@@ -5,42 +5,59 @@
 
 use std::{error::Error as _, fmt, sync::Arc, time::Duration};
 
-use bytes::Bytes;
+use data_url::mime::Mime;
+use halyard_budget::{Places, Principal};
 use halyard_files::Turn;
+use halyard_media::is_picture;
 use halyard_model::{Error, Result};
 use halyard_peers::Dns;
 use http::header::{ACCEPT, CONTENT_TYPE, LOCATION};
+use percent_encoding::{CONTROLS, percent_encode};
 use reqwest::{
     Client, Response,
     dns::{Addrs, Name, Resolve, Resolving},
     redirect::Policy,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 use url::Url;
 
-use crate::guard::{Guard, out_of_bounds};
+use crate::{
+    body::{Body, Reading},
+    guard::{Guard, is_web_link, out_of_bounds},
+    page::syntax_of,
+};
 
 pub const LONGEST_TIME: Duration = Duration::from_secs(10);
 const MOST_REDIRECTS: usize = 5;
 /// The rest of a page is not read. Both count after decompression.
 const PAGE_BYTES: usize = 1 << 20;
 const PICTURE_BYTES: usize = 10 << 20;
+/// Enough to tell a picture by.
+const SIGNATURE_BYTES: usize = 32;
+/// For all fetches under way.
+const MEMORY_BYTES: usize = 256 << 20;
+/// A page is held as it came, as text, and token by token.
+const COPIES_OF_A_PAGE: usize = 8;
+const MOST_HEADERS: usize = 1000;
+const PAGES_FIRST: &str = "text/html, application/xhtml+xml, image/*;q=0.9, */*;q=0.8";
+const PICTURES_FIRST: &str = "image/webp, image/png, image/jpeg, image/gif, */*;q=0.1";
 /// Some sites give their description only to what calls itself a bot.
 const AGENT: &str = "Halyard (bot; link preview)";
 
 pub struct Fetcher {
     guard: Guard,
     client: Client,
+    memory: Places,
 }
 
 pub enum Fetched {
     Page {
         url: Url,
-        content_type: String,
-        start: Bytes,
+        label: Option<Mime>,
+        start: Body,
     },
-    Picture(Bytes),
-    /// Of another kind, or too large.
+    /// Where the redirects ended. Only its first bytes were read.
+    Picture(Url),
     Other,
 }
 
@@ -52,10 +69,16 @@ impl Fetcher {
             // A proxy would resolve names itself, out of the guard's sight.
             .no_proxy()
             .pool_max_idle_per_host(0)
+            // Browsers take such answers.
+            .http1_allow_obsolete_multiline_headers_in_responses(true)
+            .http1_allow_spaces_after_header_name_in_responses(true)
+            .http1_ignore_invalid_headers_in_responses(true)
+            .http1_max_headers(MOST_HEADERS)
             .dns_resolver(Resolver { guard: guard.clone(), dns });
         Self {
             guard,
             client: client.build().expect("the client for other servers was built alike"),
+            memory: Places::new(MEMORY_BYTES),
         }
     }
 
@@ -63,19 +86,55 @@ impl Fetcher {
         self.guard.check(url)
     }
 
-    pub async fn get(&self, url: Url) -> Result<Fetched> {
-        let fetch = async {
-            let turn = Turn::take("previews", url.authority()).await;
-            let fetch = async { read(self.follow(url).await?).await };
-            turn.unless_cut(fetch).await.map_err(failed)?
-        };
-        timeout(LONGEST_TIME, fetch).await.map_err(|_| failed("its server is too slow"))?
+    /// A picture is told by its bytes, whatever its type.
+    pub async fn link(&self, asker: Principal, url: Url) -> Result<Fetched> {
+        let (mut reading, url, label) = self.open(asker, url, PAGES_FIRST).await?;
+        if is_picture(reading.up_to(SIGNATURE_BYTES).await?) {
+            return Ok(Fetched::Picture(url));
+        }
+        if syntax_of(label.as_ref()).is_none() {
+            return Ok(Fetched::Other);
+        }
+        reading.up_to(PAGE_BYTES).await?;
+        let mut start = reading.finish(COPIES_OF_A_PAGE)?;
+        start.end_with_a_tag(PAGE_BYTES);
+        Ok(Fetched::Page { url, label, start })
     }
 
-    async fn follow(&self, mut url: Url) -> Result<Response> {
+    pub async fn picture(&self, asker: Principal, url: Url) -> Result<Body> {
+        let (mut reading, ..) = self.open(asker, url, PICTURES_FIRST).await?;
+        if !is_picture(reading.up_to(SIGNATURE_BYTES).await?) {
+            return Err(failed("it is no picture"));
+        }
+        if reading.is_longer_than(PICTURE_BYTES).await? {
+            return Err(failed("its picture is too large"));
+        }
+        reading.finish(1)
+    }
+
+    async fn open(
+        &self,
+        asker: Principal,
+        url: Url,
+        accept: &str,
+    ) -> Result<(Reading, Url, Option<Mime>)> {
+        let deadline = Instant::now() + LONGEST_TIME;
+        let open = async {
+            let turn = Turn::take("previews", url.authority()).await;
+            let response = turn.unless_cut(self.follow(url, accept)).await.map_err(failed)??;
+            Ok::<_, Error>((turn, response))
+        };
+        let (turn, response) = timeout_at(deadline, open).await.map_err(|_| too_slow())??;
+        let mut labels = response.headers().get_all(CONTENT_TYPE).iter().rev();
+        let label = labels.find_map(|it| String::from_utf8_lossy(it.as_bytes()).parse().ok());
+        let (url, memory) = (response.url().clone(), self.memory.take(asker, 0)?);
+        Ok((Reading::new(response, turn, deadline, memory), url, label))
+    }
+
+    async fn follow(&self, mut url: Url, accept: &str) -> Result<Response> {
         for _ in 0..=MOST_REDIRECTS {
             self.guard.check(&url)?;
-            let request = self.client.get(url.clone()).header(ACCEPT, "text/html, image/*;q=0.9");
+            let request = self.client.get(url.clone()).header(ACCEPT, accept);
             let response = request.send().await.map_err(|error| {
                 let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
                 match causes.any(|cause| cause.is::<NoAddress>()) {
@@ -88,43 +147,19 @@ impl Fetcher {
                 return Ok(response);
             }
             let next = response.headers().get(LOCATION).filter(|_| status.is_redirection());
-            let next = next.and_then(|it| url.join(str::from_utf8(it.as_bytes()).ok()?).ok());
+            let next = next.map(|it| percent_encode(it.as_bytes(), CONTROLS).to_string());
+            let next = next.and_then(|it| url.join(&it).ok()).filter(is_web_link);
             url = next.ok_or_else(|| failed(format!("its server answers {}", status.as_u16())))?;
         }
         Err(failed("it redirects too often"))
     }
 }
 
-async fn read(response: Response) -> Result<Fetched> {
-    let content_type = response.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
-    let content_type = content_type.unwrap_or_default().to_ascii_lowercase();
-    if ["text/html", "application/xhtml+xml"].iter().any(|it| content_type.starts_with(it)) {
-        let url = response.url().clone();
-        return Ok(Fetched::Page {
-            url,
-            content_type,
-            start: start_of(response, PAGE_BYTES).await?,
-        });
-    }
-    if !content_type.starts_with("image/") || response.content_length() > Some(PICTURE_BYTES as u64)
-    {
-        return Ok(Fetched::Other);
-    }
-    let bytes = start_of(response, PICTURE_BYTES + 1).await?;
-    Ok(if bytes.len() > PICTURE_BYTES { Fetched::Other } else { Fetched::Picture(bytes) })
+pub fn too_slow() -> Error {
+    failed("its server is too slow")
 }
 
-async fn start_of(mut response: Response, most_bytes: usize) -> Result<Bytes> {
-    let mut bytes = Vec::new();
-    while bytes.len() < most_bytes
-        && let Some(piece) = response.chunk().await.map_err(|_| failed("it is cut short"))?
-    {
-        bytes.extend_from_slice(&piece[..piece.len().min(most_bytes - bytes.len())]);
-    }
-    Ok(bytes.into())
-}
-
-fn failed(cause: impl fmt::Display) -> Error {
+pub fn failed(cause: impl fmt::Display) -> Error {
     Error::refused(502, "M_UNKNOWN", format!("The link has no preview, since {cause}"))
 }
 

@@ -19,7 +19,7 @@ impl Guard {
     /// A host name passes here. Its addresses are [judged](Self::admits) at each connection. The URL's
     /// parser has already turned spellings such as `0x7f.1` into the address.
     pub fn check(&self, url: &Url) -> Result<()> {
-        if !matches!(url.scheme(), "http" | "https") || url.as_str().len() > LONGEST_URL {
+        if !is_web_link(url) {
             let message =
                 format!("Only HTTP and HTTPS links of up to {LONGEST_URL} bytes have previews");
             return Err(Error::invalid_param(message));
@@ -35,6 +35,10 @@ impl Guard {
         };
         is_admitted.then_some(()).ok_or_else(out_of_bounds)
     }
+}
+
+pub fn is_web_link(url: &Url) -> bool {
+    matches!(url.scheme(), "http" | "https") && url.as_str().len() <= LONGEST_URL
 }
 
 /// It is the same for a name that does not exist, so it tells nothing of the private network.

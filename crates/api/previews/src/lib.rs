@@ -5,13 +5,17 @@
 //! stored, with the media. Nothing goes through a partition or the log.
 
 mod allowance;
+mod body;
+mod encoding;
 mod fetch;
 mod guard;
+mod markup;
 mod page;
+mod remembered;
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
+use halyard_budget::{Principal, overloaded};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
 use halyard_media::{Media, Picture};
 use halyard_model::{Error, Result, now_ms};
@@ -19,12 +23,11 @@ use halyard_peers::SystemDns;
 use halyard_protocol::tasks::Duty;
 use halyard_runner::{Bounds, Places, in_shifts};
 use parking_lot::Mutex;
-use quick_cache::sync::Cache;
 use ruma::{OwnedUserId, UserId, api::client::authenticated_media::get_media_preview::v1::Request};
 use serde_json::{Map, Value};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 use url::Url;
 
@@ -32,25 +35,25 @@ use crate::{
     allowance::Allowance,
     fetch::{Fetched, Fetcher, LONGEST_TIME},
     guard::Guard,
+    page::Description,
+    remembered::{Made, Remembered},
 };
 
-const LINKS_REMEMBERED: usize = 4096;
-const REMEMBERED_FOR: Duration = Duration::from_secs(3600);
-const FAILURE_REMEMBERED_FOR: Duration = Duration::from_secs(60);
-/// Each may hold a picture in memory.
-const FETCHES: Bounds = Bounds { all: 16, each: 4, spare: 8 };
+/// Accounts share only memory, of which one that waits for a slow server holds next to none.
+const OWN_LINKS: Bounds = Bounds::each(4);
 const SWEEPING: Duty = Duty { name: "previews", slots: |_| 1 };
 /// The first sweep of a shift waits, since shifts change often while nodes start.
 const SWEEP_PAUSES: [Duration; 2] = [Duration::from_secs(600), Duration::from_secs(6 * 3600)];
 
-type Preview = Arc<Map<String, Value>>;
+type Preview = Map<String, Value>;
 
 struct Previews {
     fetcher: Fetcher,
     media: &'static Media,
-    /// Each with the time until which it holds.
-    known: Cache<Url, (Instant, Result<Preview>)>,
-    fetches: Places<OwnedUserId>,
+    pages: Remembered<Arc<Description>>,
+    /// Apart from their pages, since one asker may get a picture that another could not.
+    pictures: Remembered<Arc<Picture>>,
+    own_links: Places<OwnedUserId>,
     allowance: Mutex<Allowance>,
 }
 
@@ -69,8 +72,9 @@ pub fn start(ctx: &Ctx, media: &'static Media) -> Routes {
         &*Box::leak(Box::new(Previews {
             fetcher: Fetcher::new(Guard(ranges), Arc::new(SystemDns::default())),
             media,
-            known: Cache::new(LINKS_REMEMBERED),
-            fetches: Places::new(FETCHES),
+            pages: Remembered::new(),
+            pictures: Remembered::new(),
+            own_links: Places::new(OWN_LINKS),
             allowance: Mutex::default(),
         }))
     });
@@ -99,68 +103,73 @@ async fn serve(
 
 impl Previews {
     async fn find(&self, ctx: &Ctx, user: &UserId, url: Url) -> Result<Preview> {
-        let is_current = |(until, _): &(Instant, _)| Instant::now() < *until;
-        if let Some((_, known)) = self.known.get(&url).filter(is_current) {
-            return known;
-        }
-        self.known.remove_if(&url, |known| !is_current(known));
-        ctx.cluster.outlet().require_open().await?;
-        ctx.write_limiter.check(user.as_str())?;
-        let place = timeout(LONGEST_TIME, self.fetches.take(user.to_owned())).await;
-        let _place = place.map_err(|_| Error::Overloaded { retry_after_ms: 2000 })?;
-        // A whole room asks for a new link at once, and shares one fetch.
-        let make = async {
-            let made = self.make(ctx, user, url.clone()).await;
-            metrics::counter!("halyard_link_previews_fetched_total").increment(1);
-            let holds_for = if made.is_ok() { REMEMBERED_FOR } else { FAILURE_REMEMBERED_FOR };
-            Ok::<_, Infallible>((Instant::now() + holds_for, made))
+        let enter = async || {
+            ctx.cluster.outlet().require_open().await?;
+            ctx.write_limiter.check(user.as_str())?;
+            let place = timeout(LONGEST_TIME, self.own_links.take(user.to_owned())).await;
+            place.map_err(|_| Error::Overloaded { retry_after_ms: 2000 })
         };
-        let Ok((_, made)) = self.known.get_or_insert_async(&url, make).await;
-        made
-    }
-
-    async fn make(&self, ctx: &Ctx, user: &UserId, url: Url) -> Result<Preview> {
-        let mut preview = Map::new();
-        let picture = match self.fetcher.get(url).await? {
-            Fetched::Page { url, content_type, start } => {
-                let describe = move || page::describe(&content_type, &start);
-                let described = spawn_blocking(|| halyard_budget::contain("page", describe)).await;
-                let mut fields = described.map_err(Error::unavailable)??;
-                let picture = fields.remove("og:image").and_then(|it| url.join(&it).ok());
-                preview.extend(fields.into_iter().map(|(name, text)| (name.into(), text.into())));
-                self.fetch_picture(picture).await
+        let (page, place) = match self.pages.get(&url) {
+            Some(known) => (known?, None),
+            None => {
+                let place = enter().await?;
+                (self.pages.get_or_make(&url, self.describe(user, &url)).await?, Some(place))
             }
-            Fetched::Picture(bytes) => Some(bytes),
-            Fetched::Other => None,
         };
-        if let Some(Picture { id, content_type, width, height, bytes }) =
-            self.keep(user, picture).await
-        {
-            let fields = [
-                ("og:image", Value::from(format!("mxc://{}/{id}", ctx.server_name))),
-                ("og:image:type", content_type.into()),
-                ("og:image:width", width.into()),
-                ("og:image:height", height.into()),
-                ("matrix:image:size", bytes.into()),
-            ];
-            preview.extend(fields.map(|(name, value)| (name.into(), value)));
-        }
-        Ok(preview.into())
+        // A page whose picture cannot be had still has a preview.
+        let picture = async {
+            let url = page.picture.as_ref()?;
+            if let Some(known) = self.pictures.get(url) {
+                return known.ok();
+            }
+            let _place = if place.is_some() { place } else { Some(enter().await.ok()?) };
+            let kept = self.pictures.get_or_make(url, self.keep(user, url)).await;
+            kept.inspect_err(|error| tracing::debug!(%error, "a preview lacks its picture")).ok()
+        };
+        Ok(render(ctx, &page, picture.await.as_deref()))
     }
 
-    /// A page whose picture cannot be had still has a preview.
-    async fn fetch_picture(&self, url: Option<Url>) -> Option<Bytes> {
-        match self.fetcher.get(url?).await {
-            Ok(Fetched::Picture(bytes)) => Some(bytes),
-            _ => None,
-        }
+    async fn describe(&self, user: &UserId, url: &Url) -> Result<Made<Arc<Description>>> {
+        let fetched = self.fetcher.link(Principal::named(user), url.clone()).await;
+        metrics::counter!("halyard_link_previews_fetched_total").increment(1);
+        let (description, is_whole) = match fetched? {
+            Fetched::Page { url, label, start } => {
+                let is_whole = start.is_whole;
+                let describe = move || page::describe(&url, label.as_ref(), start.bytes());
+                let described = spawn_blocking(|| halyard_budget::contain("page", describe)).await;
+                (described.map_err(Error::unavailable)??, is_whole)
+            }
+            Fetched::Picture(url) => {
+                (Description { picture: Some(url), ..Description::default() }, true)
+            }
+            Fetched::Other => (Description::default(), true),
+        };
+        Ok(Made { value: description.into(), is_whole })
     }
 
-    async fn keep(&self, user: &UserId, picture: Option<Bytes>) -> Option<Picture> {
-        let picture = picture.filter(|_| self.allowance.lock().has_room(user, now_ms()))?;
-        let kept =
-            timeout(LONGEST_TIME, self.media.keep_preview(user.as_str(), picture)).await.ok()?;
-        let kept = kept.inspect_err(|error| tracing::debug!(%error, "a preview lacks its picture"));
-        kept.ok().inspect(|kept| self.allowance.lock().count(user, kept.bytes))
+    async fn keep(&self, user: &UserId, url: &Url) -> Result<Made<Arc<Picture>>> {
+        if !self.allowance.lock().has_room(user, now_ms()) {
+            return Err(overloaded());
+        }
+        let mut original = self.fetcher.picture(Principal::named(user), url.clone()).await?;
+        let keep = self.media.keep_preview(user.as_str(), original.take_bytes());
+        let kept = timeout(LONGEST_TIME, keep).await.map_err(Error::unavailable)??;
+        self.allowance.lock().count(user, kept.bytes);
+        Ok(Made { value: kept.into(), is_whole: original.is_whole })
     }
+}
+
+fn render(ctx: &Ctx, page: &Description, picture: Option<&Picture>) -> Preview {
+    let texts = page.fields.iter().map(|(name, text)| (*name, Value::from(text.as_str())));
+    let of_picture = picture.map(|Picture { id, content_type, width, height, bytes }| {
+        [
+            ("og:image", Value::from(format!("mxc://{}/{id}", ctx.server_name))),
+            ("og:image:type", content_type.as_str().into()),
+            ("og:image:width", (*width).into()),
+            ("og:image:height", (*height).into()),
+            ("matrix:image:size", (*bytes).into()),
+        ]
+    });
+    let fields = texts.chain(of_picture.into_iter().flatten());
+    fields.map(|(name, value)| (name.into(), value)).collect()
 }

@@ -3,12 +3,17 @@
 
 use std::collections::BTreeMap;
 
-use encoding_rs::{Encoding, UTF_8};
-use html5gum::{DefaultEmitter, Emitter, ForwardingEmitter, StartTag, Token, Tokenizer};
+use data_url::mime::Mime;
+use html5gum::{StartTag, Token};
+use url::Url;
 
-/// A page names its encoding within so many bytes.
-const HEAD_BYTES: usize = 1024;
+use crate::{
+    encoding,
+    markup::{Syntax, attribute, tokens},
+};
+
 const TITLE: &str = "<title>";
+const BASE: &str = "<base>";
 
 /// Each field, its most characters, and the tags that give it, the best first.
 const FIELDS: [(&str, usize, &[&str]); 6] = [
@@ -16,72 +21,76 @@ const FIELDS: [(&str, usize, &[&str]); 6] = [
     ("og:description", 1000, &["og:description", "twitter:description", "description"]),
     ("og:site_name", 300, &["og:site_name"]),
     ("og:type", 100, &["og:type"]),
-    ("og:image", 4096, &["og:image", "og:image:url", "twitter:image"]),
+    ("og:image", 4096, &["og:image", "og:image:secure_url", "og:image:url", "twitter:image"]),
     ("og:image:alt", 300, &["og:image:alt", "twitter:image:alt"]),
 ];
 
-/// Every value is plain text on one line.
-pub fn describe(content_type: &str, page: &[u8]) -> BTreeMap<&'static str, String> {
-    let head = String::from_utf8_lossy(&page[..page.len().min(HEAD_BYTES)]).to_ascii_lowercase();
-    // A page that can be read to say so is no UTF-16.
-    let own = || encoding_in(&head).map(Encoding::output_encoding);
-    let (text, ..) = encoding_in(content_type).or_else(own).unwrap_or(UTF_8).decode(page);
-    let tags = tags_in(&text);
+#[derive(Default)]
+pub struct Description {
+    /// Every value is plain text on one line.
+    pub fields: BTreeMap<&'static str, String>,
+    pub picture: Option<Url>,
+}
+
+/// `None` for what is no page. What has no type may be one.
+pub fn syntax_of(label: Option<&Mime>) -> Option<Syntax> {
+    match label {
+        Some(label) if label.matches("application", "xhtml+xml") => Some(Syntax::Xml),
+        _ => label.is_none_or(|label| label.matches("text", "html")).then_some(Syntax::Html),
+    }
+}
+
+pub fn describe(url: &Url, label: Option<&Mime>, page: &[u8]) -> Description {
+    let Some(syntax) = syntax_of(label) else { return Description::default() };
+    let tags = tags_in(&encoding::decode(label, syntax, page), syntax);
     let field = |(name, most, sources): &(&'static str, usize, &[&str])| {
         let mut given = sources.iter().filter_map(|source| tags.get(source));
         Some((*name, given.find_map(|text| tidy(text, *most))?))
     };
-    FIELDS.iter().filter_map(field).collect()
+    let mut fields = BTreeMap::from_iter(FIELDS.iter().filter_map(field));
+    let base = tags.get(BASE).and_then(|base| url.join(&tidy(base, 4096)?).ok());
+    let picture = fields.remove("og:image");
+    let picture = picture.and_then(|it| base.as_ref().unwrap_or(url).join(&it).ok());
+    Description { fields, picture }
 }
 
-fn encoding_in(text: &str) -> Option<&'static Encoding> {
-    let label = text.split_once("charset=")?.1.trim_start_matches(['"', '\'', ' ']);
-    Encoding::for_label(label.split(['"', '\'', ' ', ';', '>', '/']).next()?.as_bytes())
-}
-
-/// Keeps no parse errors. A run of text may have one for each byte, and all would be held until it ends.
-struct Uncritical(DefaultEmitter);
-
-impl ForwardingEmitter for Uncritical {
-    type Token = Token;
-
-    fn inner(&mut self) -> &mut impl Emitter<Token = Token> {
-        &mut self.0
-    }
-
-    fn emit_error(&mut self, _: html5gum::Error) {}
-}
-
-fn tokens(page: &str) -> impl Iterator<Item = Token> {
-    let mut emitter = DefaultEmitter::default();
-    // Otherwise what scripts and titles hold would be read as tags.
-    emitter.naively_switch_states(true);
-    Tokenizer::new_with_emitter(page, Uncritical(emitter)).flatten()
-}
-
-/// The first of each tag that [`FIELDS`] names.
-fn tags_in(page: &str) -> BTreeMap<&'static str, String> {
-    let (mut tags, mut is_in_title) = (BTreeMap::new(), false);
-    for token in tokens(page) {
-        let found = match &token {
-            Token::Error(_) => continue,
-            Token::StartTag(tag) if **tag.name == *b"meta" => meta(tag),
-            Token::String(text) if is_in_title => Some((TITLE, &text[..])),
-            _ => None,
-        };
-        if let Some((name, text)) = found {
-            tags.entry(name).or_insert_with(|| String::from_utf8_lossy(text).into_owned());
+/// The first that is not blank, of the base and of each tag that [`FIELDS`] names.
+fn tags_in(page: &str, syntax: Syntax) -> BTreeMap<&'static str, String> {
+    let (mut tags, mut is_in_title, mut open_drawings) = (BTreeMap::new(), false, 0_usize);
+    let mut note = |name, text: &[u8]| {
+        let text = String::from_utf8_lossy(text);
+        if tidy(&text, 1).is_some() {
+            tags.entry(name).or_insert_with(|| text.into_owned());
         }
-        is_in_title = matches!(token, Token::StartTag(tag) if **tag.name == *b"title");
+    };
+    for token in tokens(page.as_bytes(), syntax) {
+        let follows_title = std::mem::take(&mut is_in_title);
+        match &token {
+            Token::StartTag(tag) => match &tag.name[..] {
+                b"meta" => meta(tag).for_each(|(name, text)| note(name, text)),
+                b"base" => note(BASE, attribute(tag, "href").unwrap_or_default()),
+                b"svg" => open_drawings += usize::from(!tag.self_closing),
+                // A drawing's title is its tooltip.
+                b"title" => is_in_title = open_drawings == 0,
+                _ => {}
+            },
+            Token::EndTag(tag) if **tag.name == *b"svg" => {
+                open_drawings = open_drawings.saturating_sub(1);
+            }
+            Token::String(text) if follows_title => note(TITLE, text),
+            _ => {}
+        }
     }
     tags
 }
 
-fn meta(tag: &StartTag<()>) -> Option<(&'static str, &[u8])> {
-    let attribute = |name: &str| Some(&tag.attributes.get(name.as_bytes())?[..]);
-    let name = attribute("property").or_else(|| attribute("name"))?;
-    let mut known = FIELDS.iter().flat_map(|field| field.2);
-    Some((known.find(|known| known.as_bytes().eq_ignore_ascii_case(name))?, attribute("content")?))
+/// One tag can give two, by its `property` and its `name`.
+fn meta(tag: &StartTag<()>) -> impl Iterator<Item = (&'static str, &[u8])> {
+    ["property", "name"].into_iter().filter_map(|key| {
+        let (name, mut known) = (attribute(tag, key)?, FIELDS.iter().flat_map(|field| field.2));
+        let known = known.find(|known| known.as_bytes().eq_ignore_ascii_case(name.trim_ascii()))?;
+        Some((*known, attribute(tag, "content")?))
+    })
 }
 
 fn tidy(text: &str, most_characters: usize) -> Option<String> {
@@ -92,47 +101,4 @@ fn tidy(text: &str, most_characters: usize) -> Option<String> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn title(content_type: &str, page: &[u8]) -> Option<String> {
-        describe(content_type, page).remove("og:title")
-    }
-
-    #[test]
-    fn open_graph_comes_before_plain_html_and_text_stays_text() {
-        let page =
-            br#"<script>"<meta property=og:title content=script>"</script><title>Plain</title>
-            <!-- <meta property="og:title" content="comment"> -->
-            <META Property="OG:Title" content="Knots &amp; &lt;b&gt;sails">
-            <meta property="og:title" content="second"><meta property="og:description" content=" ">
-            <meta name=description content="Two
-              lines"><meta property="og:video" content="left out">"#;
-        let described = Vec::from_iter(describe("text/html", page));
-        let expected = [("og:description", "Two lines"), ("og:title", "Knots & <b>sails")];
-        assert_eq!(described, expected.map(|(name, text)| (name, text.to_owned())));
-        assert_eq!(title("", b"<title> a <i> &#1; b</title><svg><title>c").unwrap(), "a <i> b");
-        assert_eq!(title("", b"<p>Nothing"), None);
-    }
-
-    #[test]
-    fn the_encoding_is_the_headers_or_else_the_pages() {
-        assert_eq!(title("text/html; charset=iso-8859-1", b"<title>caf\xe9").unwrap(), "café");
-        assert_eq!(title("text/html", b"<meta charset='Shift_JIS'><title>\x93\xfa").unwrap(), "日");
-        assert_eq!(title("text/html", "<meta charset=utf-16><title>日".as_bytes()).unwrap(), "日");
-        assert_eq!(title("text/html; charset=none", b"<title>a\xff").unwrap(), "a\u{fffd}");
-    }
-
-    #[test]
-    fn a_run_of_faulty_bytes_is_one_token() {
-        for faulty in ["\0", "\u{1}", "&#0;"] {
-            assert_eq!(tokens(&faulty.repeat(1000)).count(), 1, "{faulty:?}");
-        }
-    }
-
-    #[test]
-    fn a_long_title_is_cut_between_characters() {
-        let page = format!("<title>{}", "é".repeat(100_000));
-        assert_eq!(title("", page.as_bytes()).unwrap(), "é".repeat(300));
-    }
-}
+mod tests;
