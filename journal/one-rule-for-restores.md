@@ -67,8 +67,7 @@ deltas to the last commit would have needed no new format, but a user who joined
 
 ## An archive that cannot be read
 
-The restore used to warn and go on, which undid logouts. It is now refused, and names `--exactly`. The price is that one damaged later object leaves only exact restores until
-new bases are written. It is [also refused](bugs/archive/a-restore-only-warned-of-lost-logouts.md) if the archive never had a partition of some history.
+The restore used to warn and go on, which undid logouts. It is now refused, and names `--exactly`. `--accept-lost-logouts` [keeps what came before the damage](what-a-witness-knows.md). It is [also refused](bugs/archive/a-restore-only-warned-of-lost-logouts.md) if the archive never had a partition of some history.
 
 ## What it meets
 

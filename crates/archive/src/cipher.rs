@@ -14,7 +14,11 @@ type Key = [u8; 32];
 
 /// Its clones share their keys.
 #[derive(Clone, Default)]
-pub struct Cipher(Arc<Mutex<Vec<Key>>>);
+pub struct Cipher {
+    keys: Arc<Mutex<Vec<Key>>>,
+    /// Rows that are not encrypted are refused, since anyone who can write to the archive could forge them.
+    pub is_required: bool,
+}
 
 /// Names a key in a cut, and gives nothing of it away.
 pub type KeyId = u64;
@@ -29,25 +33,25 @@ impl Cipher {
 
     pub fn set_secrets(&self, secrets: &[[u8; 32]]) {
         let keys = secrets.iter().map(|it| blake3::derive_key("halyard archive 1", it));
-        *self.0.lock() = keys.collect();
+        *self.keys.lock() = keys.collect();
     }
 
     pub(crate) fn has_keys(&self) -> bool {
-        !self.0.lock().is_empty()
+        !self.keys.lock().is_empty()
     }
 
     /// That of the key which encrypts.
     pub(crate) fn key_id(&self) -> Option<KeyId> {
-        self.0.lock().first().map(id_of)
+        self.keys.lock().first().map(id_of)
     }
 
     pub(crate) fn has_all(&self, ids: &BTreeSet<KeyId>) -> bool {
-        ids.is_subset(&self.0.lock().iter().map(id_of).collect())
+        ids.is_subset(&self.keys.lock().iter().map(id_of).collect())
     }
 
     /// It opens only under the same `name`.
     pub(crate) fn encrypt(&self, name: &str, pieces: &[Bytes]) -> Result<Bytes> {
-        let key = self.0.lock().first().map(ready).context("there is no secret")?;
+        let key = self.keys.lock().first().map(ready).context("there is no secret")?;
         let mut bytes = pieces.concat();
         let nonce = key.seal_in_place_append_tag(Aad::from(name), &mut bytes);
         bytes.extend(nonce.ok().context("cannot encrypt")?.as_ref());
@@ -56,7 +60,7 @@ impl Cipher {
 
     pub(crate) fn decrypt(&self, name: &str, bytes: &[u8]) -> Option<Bytes> {
         let (text, nonce) = bytes.split_last_chunk::<NONCE_LEN>()?;
-        let keys = self.0.lock().clone();
+        let keys = self.keys.lock().clone();
         keys.iter().find_map(|key| {
             let mut text = text.to_vec();
             let plain = ready(key).open_in_place(Nonce::from(nonce), Aad::from(name), &mut text);

@@ -19,7 +19,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use halyard_model::{CommitNo, Epoch, Era, Format, Frontier, PartitionId, WithoutReigns};
+use halyard_model::{
+    CommitHash, CommitNo, Epoch, Era, Format, Frontier, PartitionId, WithoutReigns,
+};
 use halyard_replica::{Generation, Part};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -89,7 +91,7 @@ pub struct Cut {
     pub name: CutName,
     #[serde(with = "WithoutReigns")]
     pub frontier: Frontier,
-    /// See [`Frontier::replaced`].
+    /// See [`Frontier::replaced`], which is stored only here.
     pub replaced: Vec<Epoch>,
     /// The latest of any group.
     pub generation: Generation,
@@ -140,6 +142,11 @@ impl Base {
     }
 }
 
+/// Whether an object is a slice or a part of a base.
+pub fn holds_rows(name: &str) -> bool {
+    name.contains("/slices/") || name.contains("/bases/") && !name.contains("/listing-")
+}
+
 pub fn part_name(part: Part) -> String {
     format!("{:032x}.{}", part.hash, part.start / PART_BYTES)
 }
@@ -167,6 +174,16 @@ impl fmt::Display for CutName {
 impl Cut {
     pub fn lineage(&self) -> impl Iterator<Item = Epoch> {
         self.replaced.iter().copied().chain([self.frontier.epoch])
+    }
+
+    pub fn commits(&self) -> Vec<(CommitNo, CommitHash)> {
+        self.frontier.partitions.iter().map(|it| (it.commit, it.hash)).collect()
+    }
+
+    /// Whether that partition can be read as of this cut.
+    pub fn has(&self, id: PartitionId) -> bool {
+        let target = &self.frontier.partitions[usize::from(id.0)];
+        self.name.is_whole || self.tracks.get(&id).is_some_and(|it| it.is_at(target))
     }
 
     /// Whether no history was given up between this cut and a log with these.
@@ -230,15 +247,10 @@ impl Objects {
     }
 
     /// The cluster's format, the step, and the rest as compressed JSON.
-    pub(crate) async fn put_cut(&self, step: &Step, cut: &Cut) -> Result<()> {
+    pub(crate) async fn put_cut(&self, step: &Step, cut: &Cut, reserve: Reserve) -> Result<()> {
         let start = postcard::to_stdvec(&(cut.frontier.map.format(), step))?;
         let rest = lz4_flex::compress_prepend_size(&serde_json::to_vec(cut)?);
-        self.put(
-            &cut.name.to_string(),
-            sealed(vec![start.into(), rest.into()]),
-            Reserve::FOR_RENEWAL,
-        )
-        .await
+        self.put(&cut.name.to_string(), sealed(vec![start.into(), rest.into()]), reserve).await
     }
 
     pub(crate) async fn step(&self, name: CutName) -> Result<(Step, Bytes)> {
@@ -256,6 +268,8 @@ impl Objects {
     pub(crate) async fn cut(&self, name: CutName) -> Result<Cut> {
         let json = lz4_flex::decompress_size_prepended(&self.step(name).await?.1);
         let json = json.ok().with_context(|| format!("{name} in {self} is damaged"))?;
-        Ok(serde_json::from_slice(&json)?)
+        let mut cut: Cut = serde_json::from_slice(&json)?;
+        cut.frontier.replaced = cut.replaced.as_slice().into();
+        Ok(cut)
     }
 }

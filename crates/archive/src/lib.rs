@@ -44,6 +44,7 @@ mod runs;
 mod sequel;
 mod source;
 pub mod standing;
+mod stretch;
 mod tracks;
 mod verdict;
 
@@ -58,8 +59,9 @@ pub use self::{
     opening::history_of,
     restore::Moment,
     rounds::lead,
-    sequel::{Amender, Kept, Sequel},
+    sequel::{Amender, Damage, Kept, Sequel},
     source::serve,
+    stretch::Gap,
 };
 
 const DAY_MS: u64 = 24 * 3600 * 1000;

@@ -29,7 +29,7 @@ use tokio::{
 };
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::cipher::Cipher;
+use crate::{cipher::Cipher, cuts::holds_rows};
 
 /// A first attempt gets this long, and more for each mebibyte. A connection can die in silence, so
 /// two more follow, each with twice the time. A read goes on for as long as bytes arrive.
@@ -171,6 +171,11 @@ impl Objects {
         let noted = bytes.split_off(bytes.len().saturating_sub(size_of::<u64>()));
         let hash = xxh3_64(&bytes);
         if *noted == hash.to_le_bytes() {
+            ensure!(
+                !(self.cipher.is_required && holds_rows(name)),
+                "{name} in {self} is not encrypted, so anyone who can write there may have made it. \
+                 If release 0.4.0 wrote it, add --trust-unencrypted"
+            );
             return Ok(bytes);
         }
         ensure!(*noted == (!hash).to_le_bytes(), Damaged(format!("{name} in {self}")));

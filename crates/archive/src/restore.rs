@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Cipher, Kept, Objects, Owner, Sequel,
+    Cipher, Damage, Kept, Objects, Owner, Sequel,
     choice::{self, time_text},
     cuts::{Cut, PART_BYTES, Round, Slice},
     objects::{Missing, unless_damaged, unless_encrypted, unless_lost},
@@ -107,7 +107,7 @@ impl Moment {
         Ok(Self { objects, cut: cut.into(), owner, site, frontier, generation })
     }
 
-    /// Of any cut. Only the partitions that it [has](Self::has) can be read.
+    /// Of any cut. Only the partitions that it [has](Cut::has) can be read.
     pub(crate) fn of(objects: Objects, cut: Cut) -> Self {
         let (owner, frontier, generation) =
             (cut.owner.clone(), cut.frontier.clone(), cut.generation);
@@ -115,14 +115,13 @@ impl Moment {
         Self { objects, cut: cut.into(), owner, site, frontier, generation }
     }
 
-    pub(crate) fn has(&self, id: PartitionId) -> bool {
-        let target = &self.frontier.partitions[usize::from(id.0)];
-        self.cut.name.is_whole || self.cut.tracks.get(&id).is_some_and(|it| it.is_at(target))
-    }
-
     /// `None` if there is no later cut. This moment may be in a copy of the `configured` archive, and
     /// that is then heard too.
-    pub async fn sequel(&self, configured: Option<Objects>) -> Result<Option<Sequel>> {
+    pub async fn sequel(
+        &self,
+        configured: Option<Objects>,
+        damage: Damage,
+    ) -> Result<Option<Sequel>> {
         const ADVICE: &str = "the configured archive may know more than this one. If it is gone for \
                               good, make it an empty folder or bucket";
         let mut archives = vec![self.objects.clone()];
@@ -134,7 +133,7 @@ impl Moment {
         } else if self.objects.newest(|_| true).await? == Some(self.cut.name) {
             return Ok(None);
         }
-        Sequel::find(archives, self.cut.frontier.clone(), self.cut.history).await
+        Sequel::find(archives, self.cut.frontier.clone(), self.cut.history, damage).await
     }
 
     /// See [`history_of`](crate::history_of).
@@ -267,13 +266,17 @@ impl Moment {
 
     /// Reads every byte that a restore would, and follows each partition's entries to its commit.
     pub async fn verify(&self) -> Result<()> {
+        let ids = self.frontier.map.partition_ids().filter(|id| self.cut.has(*id));
+        self.verify_some(&ids.collect_vec()).await
+    }
+
+    pub(crate) async fn verify_some(&self, ids: &[PartitionId]) -> Result<()> {
         let verify = async |id, slices: &Slices| {
             let parts = self.listing(id).await?.parts(PART_BYTES).collect();
             self.fetch(id, parts, async |_, _| Ok(())).await?;
             self.walk(id, slices, None, async |_| Ok(())).await
         };
-        let ids = self.frontier.map.partition_ids().filter(|id| self.has(*id));
-        self.for_each(&ids.collect_vec(), verify).await
+        self.for_each(ids, verify).await
     }
 
     /// The same as far as that needs no secret: every object is there, and matches its checksum.

@@ -16,12 +16,13 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    Condition, DAY_MS, Objects, Owner, ReadCondition, ReadExpiryLag,
+    Condition, DAY_MS, Objects, Owner, PROMISED_LAG, ReadCondition, ReadExpiryLag,
     claim::Claimant,
     cuts::{Cut, CutName, Round, Step},
     expiry,
     gathering::{Draft, SILENCE, Stores},
     now_ms,
+    objects::Reserve,
     opening::{Opened, history_of},
     orders::Keep,
     reach, report,
@@ -202,13 +203,14 @@ impl Leader<'_> {
                     || (tip.name.is_whole && tip.frontier.position == cut.frontier.position))
         };
         let tip = match tip.filter(is_repeat) {
-            Some(tip) => tip,
-            None => {
+            Some(tip) if !must_show_lag(&tip, &cut) => tip,
+            repeated => {
+                let reserve = if repeated.is_some() { Reserve::FULL } else { Reserve::FOR_RENEWAL };
                 // The archive's own disk may have gone back.
                 if let Some(after) = after {
                     self.objects.require(&after.to_string()).await?;
                 }
-                self.objects.put_cut(&step, &cut).await.map(|()| cut)?
+                self.objects.put_cut(&step, &cut, reserve).await.map(|()| cut)?
             }
         };
         if is_copy {
@@ -243,4 +245,11 @@ impl Leader<'_> {
             }
         }
     }
+}
+
+/// While no store makes progress, a cut must still name the commits that the archive lacks. Otherwise
+/// a restore or a takeover would take it for complete.
+fn must_show_lag(tip: &Cut, next: &Cut) -> bool {
+    let age = Duration::from_millis(next.name.time_ms.abs_diff(tip.name.time_ms));
+    tip.commits() != next.commits() && (tip.name.is_whole || age > PROMISED_LAG)
 }

@@ -1,29 +1,38 @@
 //! Divides an archive's cuts into runs, between which one history gave way to another.
 
+use std::{cmp::Reverse, sync::Arc};
+
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 
 use crate::{
-    Objects,
+    Damage, Objects,
     cuts::{Cut, CutName},
     objects::unless_lost,
 };
 
+#[derive(Clone)]
 pub struct Run {
-    /// Where its ends are.
-    pub objects: Objects,
     pub first: Cut,
-    /// Its last cut, and its last whole one if that is another.
-    pub ends: Vec<Cut>,
+    /// The latest first: its last cut in each archive, down to its last whole one in any.
+    pub ends: Vec<End>,
     pub has_expired: bool,
 }
 
+#[derive(Clone)]
+pub struct End {
+    pub objects: Objects,
+    pub cut: Cut,
+    /// Of all the run's cuts in that archive, oldest first.
+    pub names: Arc<[CutName]>,
+}
+
 pub fn lasts_of(runs: &[Run]) -> Vec<&Cut> {
-    runs.iter().map(|it| &it.ends[0]).collect()
+    runs.iter().map(|it| &it.ends[0].cut).collect()
 }
 
 /// Oldest first.
-pub async fn runs_in(objects: Objects) -> Result<Vec<Run>> {
+pub async fn runs_in(objects: Objects, damage: Damage) -> Result<Vec<Run>> {
     let mut names = Vec::new();
     for span in objects.spans().await? {
         names.extend(objects.cuts_in(span).await?);
@@ -37,32 +46,37 @@ pub async fn runs_in(objects: Objects) -> Result<Vec<Run>> {
         }
     }
     let is_whole = bounds.last().is_some_and(|(_, last)| last.name == newest);
-    ensure!(is_whole, "{newest} in {objects} is damaged");
-    let mut runs = Vec::new();
+    ensure!(is_whole || damage == Damage::PassOver, "{newest} in {objects} is damaged");
+    let (mut runs, newest) = (Vec::new(), bounds.last().map(|(_, last)| last.name));
     for (first, last) in bounds {
         let own = names.iter().filter(|it| (first.name..=last.name).contains(*it));
-        let whole = first_readable(&objects, own.rev().filter(|it| it.is_whole)).await?;
+        let own = Arc::<[_]>::from_iter(own.copied());
+        let whole = first_readable(&objects, own.iter().rev().filter(|it| it.is_whole)).await?;
         let ends = [last].into_iter().chain(whole).dedup_by(|a, b| a.name == b.name).collect_vec();
         // Expiry leaves the cuts that share a span with its horizon, although their bases are gone.
-        let has_expired =
-            ends[0].name != newest && ends.iter().any(|it| it.first_span() < names[0].round.span);
-        runs.push(Run { objects: objects.clone(), first, ends, has_expired });
+        let has_expired = Some(ends[0].name) != newest
+            && ends.iter().any(|it| it.first_span() < names[0].round.span);
+        let end = |cut| End { objects: objects.clone(), cut, names: own.clone() };
+        runs.push(Run { first, ends: ends.into_iter().map(end).collect(), has_expired });
     }
     Ok(runs)
 }
 
-/// Those of two archives. A run that both have ends where it has gone further.
+/// Those of two archives. The one in which a run has gone further may not have all partitions yet.
 pub fn merged(these: Vec<Run>, those: Vec<Run>) -> Vec<Run> {
     let is_earlier = |one: &Run, other: &Run| one.first.name.time_ms <= other.first.name.time_ms;
-    let reach = |it: &Run| (!it.has_expired, it.ends[0].frontier.position);
     let mut all = Vec::<Run>::new();
     for run in these.into_iter().merge_by(those, is_earlier) {
         match all.last_mut().filter(|it| run.first.is_of(it.first.frontier.epoch, it.first.history))
         {
-            Some(same) if reach(&run) > reach(same) => {
-                *same = Run { first: same.first.clone(), ..run }
+            Some(_) if run.has_expired => {}
+            Some(same) if same.has_expired => *same = Run { first: same.first.clone(), ..run },
+            Some(Run { ends, .. }) => {
+                ends.extend(run.ends);
+                ends.sort_by_key(|it| Reverse(it.cut.frontier.position));
+                let whole = ends.iter().position(|it| it.cut.name.is_whole);
+                ends.truncate(whole.map_or(usize::MAX, |nth| nth + 1));
             }
-            Some(_) => {}
             None => all.push(run),
         }
     }

@@ -2,14 +2,14 @@
 //!
 //! A *stretch* is a run of cuts between which no history was given up. The end of each, from the
 //! moment's own on, is a witness by which the restore is [amended](halyard_partition::amending), unless
-//! an exact restore has given that stretch up. A witness that cannot be read fails the restore.
+//! an exact restore has given that stretch up. A witness that cannot be read fails the restore, unless
+//! the operator accepts that [an earlier cut stands in](Damage).
 //!
 //! How a partition is amended must not depend on which others its node holds, or its seeds would differ.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -23,11 +23,13 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Moment, Objects, PROMISED_LAG,
+    Moment, Objects,
+    choice::time_text,
     cuts::{Cut, CutName},
     objects::unless_lost,
-    runs::{Run, lasts_of, merged, runs_in},
+    runs::{End, lasts_of, merged, runs_in},
     source::group,
+    stretch::{Gap, Share, Stretch, commit_of},
 };
 
 pub struct Sequel {
@@ -35,18 +37,15 @@ pub struct Sequel {
     /// The latest first.
     stretches: Vec<Stretch>,
     kept: Kept,
+    damage: Damage,
 }
 
-struct Stretch {
-    /// Where its ends are.
-    objects: Objects,
-    /// That of its first cut, unless the moment is in it.
-    start: Option<Frontier>,
-    began_ms: u64,
-    /// Its last cut, and its last whole one for the partitions that the former lacks.
-    ends: Vec<Cut>,
-    /// See [`Witness::was_left`].
-    was_left: bool,
+/// What a restore does if an object of a witness is damaged or gone.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Damage {
+    Refuse,
+    /// Each partition that needs it is amended by a cut from before the damage.
+    PassOver,
 }
 
 /// The restore with which a history began. Those that a forcing or a copy makes of that history repeat it.
@@ -81,10 +80,8 @@ impl Kept {
             let is_own = newest.is_of(self.epoch, self.history);
             return Ok(is_own && newest.frontier.position <= self.position);
         };
-        let commits =
-            |cut: &Cut| cut.frontier.partitions.iter().map(|it| (it.commit, it.hash)).collect_vec();
         let witness = unless_lost(objects.cut(name).await)?;
-        Ok(witness.is_some_and(|it| commits(&it) == commits(newest)))
+        Ok(witness.is_some_and(|it| it.commits() == newest.commits()))
     }
 
     fn new(restored: &Frontier, history: Option<Era>, rest: Rest) -> Self {
@@ -109,10 +106,11 @@ impl Sequel {
         archives: Vec<Objects>,
         restored: Frontier,
         history: Option<Era>,
+        damage: Damage,
     ) -> Result<Option<Self>> {
         let mut all = Vec::new();
         for objects in archives {
-            let runs = runs_in(objects).await?;
+            let runs = runs_in(objects, damage).await?;
             if first_witness(&lasts_of(&runs), &restored, history).is_some() {
                 all = merged(all, runs);
             }
@@ -124,18 +122,16 @@ impl Sequel {
         let witnesses =
             (own..all.len()).rev().filter(|nth| !given_up[*nth] && !all[*nth].has_expired);
         let stretches = witnesses.map(|nth| {
-            let Run { objects, first, ends, .. } = &all[nth];
-            let is_no_restore = |next: &&Cut| next.kept.is_none_or(|it| Some(it) == ends[0].kept);
+            let is_no_restore =
+                |next: &&Cut| next.kept.is_none_or(|it| Some(it) == lasts[nth].kept);
             Stretch {
-                objects: objects.clone(),
-                start: (!is_own(first)).then(|| first.frontier.clone()),
-                began_ms: first.name.time_ms,
-                ends: ends.clone(),
+                run: all[nth].clone(),
+                is_own: is_own(&all[nth].first),
                 was_left: lasts.get(nth + 1).is_some_and(is_no_restore),
             }
         });
         let kept = Kept::all_upto(&restored, history, lasts[lasts.len() - 1].name);
-        Ok(Some(Self { stretches: stretches.collect(), restored, kept }))
+        Ok(Some(Self { stretches: stretches.collect(), restored, kept, damage }))
     }
 
     /// For the cuts of the restored cluster.
@@ -145,39 +141,27 @@ impl Sequel {
 
     /// Of the archive's latest point.
     pub fn time_ms(&self) -> Option<u64> {
-        Some(self.stretches.first()?.ends[0].name.time_ms)
+        Some(self.stretches.first()?.last().cut.name.time_ms)
     }
 
     /// Reads every byte of the witnesses.
     pub async fn verify(&self) -> Result<()> {
-        for Stretch { objects, ends, .. } in &self.stretches {
-            for cut in ends {
-                Moment::of(objects.clone(), cut.clone()).verify().await?;
-            }
+        for End { objects, cut, .. } in self.stretches.iter().flat_map(|it| &it.run.ends) {
+            Moment::of(objects.clone(), cut.clone()).verify().await?;
         }
         Ok(())
     }
 
-    /// The restored partitions of which some stretch has no witness, although it lasted for longer
-    /// than the archive may lag. Every node sees the same.
-    pub fn gaps(&self) -> BTreeSet<PartitionId> {
-        let (old, mut gaps) = (&self.restored.map, BTreeSet::new());
-        for Stretch { objects, start, began_ms, ends, .. } in &self.stretches {
-            let Cut { name, frontier: end, .. } = &ends[0];
-            if Duration::from_millis(name.time_ms.abs_diff(*began_ms)) <= PROMISED_LAG
-                || ends.iter().any(|it| it.name.is_whole)
-            {
-                continue;
+    /// Where the witnesses end before their stretches do. Every node sees the same.
+    pub async fn gaps(&self) -> Result<Vec<Gap>> {
+        let mut gaps = Vec::new();
+        for (age, stretch) in self.stretches.iter().enumerate() {
+            for share in self.restored.map.partition_ids().map(|of| Share(&self.restored, of)) {
+                let gap = stretch.gap(share, stretch.witness(share)).await?;
+                gaps.extend(gap.filter(|it| age == 0 || !it.is_brief));
             }
-            let moment = Moment::of(objects.clone(), ends[0].clone());
-            gaps.extend(old.partition_ids().filter(|of| {
-                let parts =
-                    || end.map.partition_ids().filter(|id| old.shares_owners(*of, &end.map, *id));
-                let is_news = |id| commit_of(end, id) > commit_of(&self.restored, *of);
-                !parts().all(|id| moment.has(id)) && (start.is_some() || parts().any(is_news))
-            }));
         }
-        gaps
+        Ok(gaps)
     }
 
     pub async fn amend(&self, amender: Amender<'_>) -> Result<()> {
@@ -185,39 +169,39 @@ impl Sequel {
         // A history that was left repeats its takedowns only where a later one lacks some of the moment.
         let mut lossy = BTreeSet::from_iter(held.keys().copied().filter(|_| self.shows_loss()));
         let mut continued = BTreeSet::new();
-        for (age, Stretch { objects, start, ends, was_left, .. }) in
-            self.stretches.iter().enumerate()
-        {
-            let mut left = Vec::from_iter(held.keys().copied());
-            for cut in ends {
+        for (age, stretch) in self.stretches.iter().enumerate() {
+            let was_left = stretch.was_left;
+            let mut heard = BTreeMap::new();
+            for &of in held.keys() {
+                if let Some(end) = self.witness(of, stretch, amender.report).await? {
+                    heard.entry(end.cut.name).or_insert((end, Vec::new())).1.push(of);
+                }
+            }
+            for (End { objects, cut, .. }, ofs) in heard.values().rev() {
                 let (moment, new) = (Moment::of(objects.clone(), cut.clone()), &cut.frontier);
                 let end = Point::new(new.epoch, cut.history, new.position);
-                let parts = |of| {
-                    new.map.partition_ids().filter(move |id| old.shares_owners(of, &new.map, *id))
-                };
                 let mut pairs = Vec::new();
-                for of in left.extract_if(.., |of| parts(*of).all(|id| moment.has(id))) {
+                for &of in ofs {
                     held.get_mut(&of).expect("it is held").pass(age, end);
-                    let is_news = |id: &_| {
-                        start.is_some() || commit_of(new, *id) > commit_of(&self.restored, of)
-                    };
-                    pairs.extend(parts(of).filter(is_news).map(|id| (id, of)));
+                    let news = stretch.news(Share(&self.restored, of), new);
+                    pairs.extend(news.into_iter().map(|id| (id, of)));
                 }
                 let slices = moment.slices(&pairs.iter().map(|it| it.0).collect_vec()).await?;
                 for (id, ofs) in pairs.into_iter().into_group_map().into_iter().sorted() {
                     let scratch = (amender.scratch)()?;
                     moment.restore_one(&scratch, id, &slices).await?;
                     let seed = scratch.seed(group(id))?.context("the later rows are gone")?;
-                    let earlier = self.stretches[age + 1..].iter().flat_map(|it| &it.ends);
-                    let had = earlier.flat_map(|it| ends_in(&rows_of(seed.view()), it, new, id));
+                    let earlier = self.stretches[age + 1..].iter().flat_map(|it| &it.run.ends);
+                    let had =
+                        earlier.flat_map(|it| ends_in(&rows_of(seed.view()), &it.cut, new, id));
                     continued.extend(had.cartesian_product(ofs.clone()));
                     for of in ofs {
                         let witness = Witness {
                             age,
                             end,
-                            was_left: *was_left,
+                            was_left,
                             is_continued: continued.contains(&((cut.name, id), of)),
-                            parted_by: self.parted(start.as_ref(), of, new, id),
+                            parted_by: self.parted(stretch.start(), of, new, id),
                             is_of_both: &|it| {
                                 (old.partition_of(it), new.map.partition_of(it)) == (of, id)
                             },
@@ -234,9 +218,32 @@ impl Sequel {
         Ok(())
     }
 
+    async fn witness(
+        &self,
+        of: PartitionId,
+        stretch: &Stretch,
+        report: &Report,
+    ) -> Result<Option<End>> {
+        let share = Share(&self.restored, of);
+        let end = stretch.witness(share);
+        let Some(end) = end.filter(|_| self.damage == Damage::PassOver) else {
+            return Ok(end.cloned());
+        };
+        let readable = stretch.readable(share, end).await?;
+        if readable.as_ref().is_none_or(|it| it.cut.name != end.cut.name) {
+            let since = readable.as_ref().map(|it| time_text(it.cut.name.time_ms));
+            report.closed.borrow_mut().insert(format!(
+                "The archive of partition-{of} is damaged. Repeat its logouts, changes of password \
+                 and takedowns since {}.",
+                since.as_deref().unwrap_or("the restore point")
+            ));
+        }
+        Ok(readable)
+    }
+
     /// Whether a later history began without some commit of the moment. Every node sees the same.
     fn shows_loss(&self) -> bool {
-        let mut starts = self.stretches.iter().flat_map(|it| &it.start);
+        let mut starts = self.stretches.iter().filter_map(Stretch::start);
         starts.any(|start| {
             let mut both = start.partitions.iter().zip(self.restored.partitions.iter());
             both.any(|(later, restored)| later.commit < restored.commit)
@@ -297,8 +304,4 @@ fn ends_in(
     let related = map.partition_ids().filter(|it| map.shares_owners(*it, &end.map, id));
     let had = related.filter(|it| has_commit(rows, &partitions[usize::from(it.0)]));
     had.map(|it| (earlier.name, it)).collect()
-}
-
-fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {
-    log.partitions[usize::from(id.0)].commit
 }

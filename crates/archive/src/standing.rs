@@ -26,7 +26,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use halyard_cluster::{
     Cluster,
     outlet::{Acting, Decision, GetActing},
@@ -49,7 +53,7 @@ pub use self::{
     record::{Standing, note_restore},
     site::{Seat, Site},
 };
-use crate::{Objects, gathering::SILENCE};
+use crate::{Objects, ReadArchiveId, gathering::SILENCE, objects::unless_damaged};
 
 /// For nodes that have joined or restarted.
 const SHARE_EVERY: Duration = Duration::from_secs(2);
@@ -96,14 +100,32 @@ impl Message for ReadRecord {
     type Reply = Result<Record, Declined>;
 }
 
-/// If `cluster` is a rehearsal that lacks some of what the server has archived, the time of the latest point.
-pub async fn lag_of_rehearsal(cluster: &Cluster, objects: &Objects) -> Result<Option<u64>> {
+/// If `cluster` is not the server, and lacks some of what the server has archived, the time of the latest point.
+pub async fn lag_behind_archive(
+    cluster: &Cluster,
+    objects: Option<&Objects>,
+) -> Result<Option<u64>> {
     let Record { standing, kept, .. } = cluster.ask_log_leader(ReadRecord).await?;
-    if standing != Standing::Rehearsal {
+    if standing == Standing::Server {
         return Ok(None);
     }
-    let Some(newest) = objects.newest_readable(|_| true).await? else { return Ok(None) };
     let log = cluster.frontier().await?;
+    let theirs = archives_of_log(cluster, &log.map).await;
+    let Some(objects) = objects else {
+        ensure!(
+            theirs.is_empty(),
+            "the log nodes have an archive, and this node's file names none"
+        );
+        return Ok(None);
+    };
+    let newest = objects.newest(|_| true).await?;
+    let newest = newest.with_context(|| format!("{objects} holds no restore point"))?;
+    let (newest, label) = (objects.cut(newest).await?, unless_damaged(objects.label().await)?);
+    let is_theirs = |id| theirs.iter().flatten().all(|it| *it == id);
+    ensure!(
+        label.flatten().is_none_or(|(label, _)| is_theirs(label.id)),
+        "{objects} holds another archive than the log nodes read"
+    );
     let has_all = match kept {
         // It runs on copied folders.
         _ if newest.frontier.epoch == log.epoch => {
@@ -113,6 +135,14 @@ pub async fn lag_of_rehearsal(cluster: &Cluster, objects: &Objects) -> Result<Op
         None => false,
     };
     Ok((!has_all).then_some(newest.name.time_ms))
+}
+
+/// For each log node that has an archive, its id if that can be read.
+async fn archives_of_log(cluster: &Cluster, map: &ClusterMap) -> Vec<Option<u64>> {
+    let nodes = map.log.replicas.iter().filter_map(|name| map.nodes.get(name));
+    let calls =
+        nodes.map(|it| cluster.network().call_unless_silent(&it.address, ReadArchiveId, SILENCE));
+    join_all(Vec::from_iter(calls)).await.into_iter().flatten().map(Option::flatten).collect()
 }
 
 async fn has_commits(cluster: &Cluster, own: &Frontier, of: &Frontier) -> Result<bool> {

@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, fs, io, path::PathBuf};
 use anyhow::{Result, bail, ensure};
 use halyard_archive::standing::last_log_addresses;
 use halyard_log::Origin;
-use halyard_model::{ClusterMap, Epoch};
+use halyard_model::{ClusterMap, Epoch, Role};
 use halyard_wire::Kin;
 use serde::{Deserialize, Serialize};
 
@@ -80,7 +80,12 @@ pub struct Note {
 
 /// Each folder of a restore or a copy gets it by itself, so it follows from what they share.
 fn new_kin(config: &Config, restored: Option<Epoch>, is_rehearsal: bool) -> Kin {
-    let shared = serde_json::json!([restored, config.log_addresses()]).to_string();
+    // The server may have been restored from the same history, with the same log nodes.
+    let keepers = config.bootstrap().nodes.into_iter().filter(|(_, node)| {
+        restored.is_some() && (node.roles.contains(&Role::Log) || node.roles.contains(&Role::Store))
+    });
+    let keepers = Vec::from_iter(keepers.map(|(name, node)| (name, node.address)));
+    let shared = serde_json::json!([restored, config.log_addresses(), keepers]).to_string();
     let hash = blake3::hash(shared.as_bytes());
     let id = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
     Kin { id, is_rehearsal }

@@ -18,7 +18,7 @@ a restore.
 
 We could not amend the running rehearsal instead: amendments are written to rows that nobody has read yet.
 
-A cluster that was displaced, or whose disks went back to a snapshot, still takes over without the flag. Its status has already said what that gives up.
+A server whose disks went back to a snapshot still takes over without the flag. Its status has already said what that gives up. So it was with a displaced cluster, until [a later fix](a-displaced-cluster-took-over-unchecked.md).
 
 ## Cost
 

@@ -144,7 +144,16 @@ async fn upgrade(
     // It has other addresses than it had.
     match from {
         Kind::Backup => drop(server.admin(&["restore", &backup, "--take-over"]).await?),
-        Kind::Archive => drop(server.admin(&["restore", "--archive", "--take-over"]).await?),
+        Kind::Archive => {
+            let mut restore = vec!["restore", "--archive", "--take-over"];
+            if release == "0.4.0" {
+                let refusal =
+                    server.admin(&restore).await.expect_err("anyone could have written it");
+                assert!(format!("{refusal:#}").contains("is not encrypted"), "{refusal:#}");
+                restore.push("--trust-unencrypted");
+            }
+            server.admin(&restore).await?;
+        }
         _ if migrates_before_it_serves => {
             crashes::while_marking(server, &outside.failpoints).await?
         }

@@ -490,7 +490,11 @@ async fn the_archive_is_encrypted_and_opens_after_a_change_of_secret() -> Result
     site.settle().await?;
     archived(&site).await?;
     assert!(!holds(site.path("archive"), text));
-    restore(&mut site, &ONE, "").await?;
+    destroy(&mut site, &ONE).await?;
+    assert_refused(site.admin("restore --archive").await, "is not encrypted");
+    site.admin("restore --archive --trust-unencrypted").await?;
+    site.start(&ONE)?;
+    site.settle().await?;
     assert!(ann.get(&format!("/rooms/{room}/messages?dir=b")).await?.to_string().contains(text));
 
     let (other, archive) = (Site::planned(&ONE).await?, site.path("archive"));
@@ -545,7 +549,7 @@ async fn redacted_text_leaves_the_archive_within_eight_days_more_than_it_keeps()
     }
     eventually("it has expired", async || Ok(!holds(site.path("archive"), redacted))).await?;
     assert_refused(site.admin(&format!("verify --archive --at {first_moment}")).await, "so early");
-    restore(&mut site, &ONE, "").await?;
+    restore(&mut site, &ONE, " --trust-unencrypted").await?;
     assert!(ann.get(&format!("/rooms/{room}/messages?dir=b")).await?.to_string().contains(kept));
     Ok(())
 }

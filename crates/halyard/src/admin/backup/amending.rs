@@ -7,8 +7,8 @@ use std::{
     path::Path,
 };
 
-use anyhow::{Context, Result};
-use halyard_archive::{Amender, Sequel};
+use anyhow::{Context, Result, ensure};
+use halyard_archive::{Amender, Sequel, time_text};
 use halyard_model::PartitionId;
 use halyard_partition::amending::{Later, Report, Restoring, UNREDACTED, rows_of};
 use halyard_protocol::bridges::REGISTRY;
@@ -24,13 +24,35 @@ const SCRATCH_FOLDER: &str = "later";
 const REGISTRY_FOLDER: &str = "registry";
 
 pub const UNREADABLE: &str = "cannot read the archive's later restore points, so the restore would undo later logouts and \
-     takedowns. Repair the archive and run it again. To go back without them, empty the data \
-     directories and add --exactly on every node";
+     takedowns. Repair the archive and run it again. If an object is damaged for good, add \
+     --accept-lost-logouts on every node, which keeps all that can be read. To go back without any \
+     of them, empty the data directories and add --exactly on every node";
 
 /// Every partition has a copy of the registry of bridges, so every store works out what that becomes.
 pub fn partitions_read(source: &Source, held: &[PartitionId]) -> BTreeSet<PartitionId> {
     let registry = source.log().0.map.partition_of(REGISTRY);
     held.iter().flat_map(|it| [*it, registry]).collect()
+}
+
+/// It refuses if the archive lacks more than its promised lag, unless that is accepted.
+pub async fn say_what_is_known(sequel: &Sequel, accepts_gaps: bool) -> Result<()> {
+    let gaps = sequel.gaps().await.context(UNREADABLE)?;
+    let long = gaps.iter().filter(|it| !it.is_brief).map(|it| it.partition).unique();
+    let long = long.map(|id| format!("partition-{id}")).join(", ");
+    ensure!(
+        long.is_empty() || accepts_gaps,
+        "the cluster ran on while the archive had no copy of {long}, so the restore would undo the \
+         logouts, changes of password and takedowns that were made there. If the old disks are gone, \
+         add --accept-lost-logouts on every node, which keeps all others, and then repeat those"
+    );
+    if let Some(time_ms) = gaps.iter().map(|it| it.since_ms).fold(sequel.time_ms(), Ord::min) {
+        let time = time_text(time_ms);
+        println!("The archive knows the logouts, changes of password and takedowns up to {time}.");
+    }
+    if !long.is_empty() {
+        println!("Repeat the later logouts, changes of password and takedowns of {long}.");
+    }
+    Ok(())
 }
 
 pub async fn amend(

@@ -15,9 +15,12 @@ pub struct Purpose {
     /// Also undo the later logouts, passwords, new accounts and takedowns that the archive knows of
     #[arg(long)]
     pub exactly: bool,
-    /// Go on although the archive lacks some partitions' later logouts, and keep the others'
+    /// Go on although the archive lacks some later logouts or is damaged, and keep all that it has
     #[arg(long, conflicts_with = "exactly")]
     pub accept_lost_logouts: bool,
+    /// Also read what release 0.4.0 archived without encryption, which anyone who can write there could forge
+    #[arg(long)]
+    pub trust_unencrypted: bool,
 }
 
 impl Purpose {

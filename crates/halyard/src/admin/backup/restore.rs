@@ -14,7 +14,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_archive::{
-    Kept, Moment, Owner, Sequel,
+    Cipher, Damage, Kept, Moment, Objects, Owner, Sequel,
     standing::{Site, Standing, note_restore, stores},
     time_text,
 };
@@ -26,7 +26,7 @@ use itertools::Itertools;
 
 use super::{
     Backup, Purpose,
-    amending::{UNREADABLE, amend, partitions_read},
+    amending::{UNREADABLE, amend, partitions_read, say_what_is_known},
     configured_archive, rows_file,
 };
 use crate::{
@@ -112,9 +112,9 @@ impl Source {
         matches!(self, Self::Backup(backup) if backup.is_of_first_release())
     }
 
-    fn with_secret_of(self, config: &Config) -> Result<Self> {
+    fn with_secret_of(self, cipher: impl FnOnce() -> Result<Cipher>) -> Result<Self> {
         Ok(match self {
-            Self::Archive(it) => Self::Archive(it.with_cipher(config.cluster_key()?.cipher())),
+            Self::Archive(it) => Self::Archive(it.with_cipher(cipher()?)),
             backup @ Self::Backup(_) => backup,
         })
     }
@@ -123,19 +123,19 @@ impl Source {
     pub async fn verify(mut self, configs: Result<Vec<Config>>) -> Result<()> {
         let config = configs.and_then(|mut all| all[0].cluster_key().map(|_| all.swap_remove(0)));
         if let Ok(config) = &config {
-            self = self.with_secret_of(config)?;
+            self = self.with_secret_of(|| Ok(config.cluster_key()?.cipher()))?;
         }
         match (&self, config) {
             (Self::Backup(it), _) => it.verify(it.contents.frontier.map.partition_ids())?,
             (Self::Archive(moment), Ok(config)) => {
                 moment.verify().await?;
                 let later = async {
-                    match self.sequel(&config).await? {
+                    match self.sequel(configured_archive(&config)?, Damage::Refuse).await? {
                         Some(sequel) => sequel.verify().await,
                         None => Ok(()),
                     }
                 };
-                later.await.with_context(|| format!("{self} is intact, but only `restore --exactly` can do without the later points"))?;
+                later.await.with_context(|| format!("{self} is intact, but only a restore with --accept-lost-logouts or --exactly can do without the later points"))?;
             }
             (Self::Archive(moment), Err(error)) => {
                 let why = secrets::hidden(&error.to_string());
@@ -147,13 +147,13 @@ impl Source {
         Ok(())
     }
 
-    async fn sequel(&self, config: &Config) -> Result<Option<Sequel>> {
-        match (self, configured_archive(config)?) {
-            (Self::Archive(moment), configured) => moment.sequel(configured).await,
+    async fn sequel(&self, configured: Option<Objects>, damage: Damage) -> Result<Option<Sequel>> {
+        match (self, configured) {
+            (Self::Archive(moment), configured) => moment.sequel(configured, damage).await,
             (Self::Backup(_), None) => Ok(None),
             (Self::Backup(backup), Some(objects)) => {
                 ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
-                Sequel::find(vec![objects], self.log().0, backup.contents.history).await
+                Sequel::find(vec![objects], self.log().0, backup.contents.history, damage).await
             }
         }
     }
@@ -200,7 +200,12 @@ impl fmt::Display for Source {
 pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> Result<()> {
     let configs: Vec<_> = configs.iter().filter(|config| config.node.keeps_data()).collect();
     ensure!(!configs.is_empty(), "this node keeps no data; restore on the log and store nodes");
-    let source = &source.with_secret_of(configs[0])?;
+    let cipher = || {
+        let mut cipher = configs[0].cluster_key()?.cipher();
+        cipher.is_required = !purpose.trust_unencrypted;
+        anyhow::Ok(cipher)
+    };
+    let source = &source.with_secret_of(cipher)?;
     let (log, generation) = source.log();
     let partitions = log.partitions.len().try_into()?;
     let name = source.name() + if purpose.exactly { " exactly" } else { "" };
@@ -215,20 +220,18 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
         backup
             .verify(shares.iter().flat_map(|(held, _)| partitions_read(source, held)).unique())?;
     }
-    let sequel =
-        if purpose.exactly { None } else { source.sequel(configs[0]).await.context(UNREADABLE)? };
-    let gaps = sequel.iter().flat_map(Sequel::gaps).map(|id| format!("partition-{id}")).join(", ");
-    ensure!(
-        gaps.is_empty() || purpose.accept_lost_logouts,
-        "the cluster ran on while the archive had no copy of {gaps}, so the restore would undo the \
-         logouts, changes of password and takedowns that were made there. If the old disks are gone, \
-         add --accept-lost-logouts on every node, which keeps all others, and then repeat those"
-    );
-    match (sequel.as_ref().and_then(Sequel::time_ms), source) {
-        (Some(time_ms), _) => println!(
-            "The archive knows the logouts, changes of password and takedowns up to {}.",
-            time_text(time_ms)
-        ),
+    let damage = if purpose.accept_lost_logouts { Damage::PassOver } else { Damage::Refuse };
+    let sequel = match purpose.exactly {
+        true => None,
+        false => {
+            let open = |it: Objects| cipher().map(|cipher| it.with_cipher(cipher));
+            let configured =
+                configured_archive(configs[0]).context(UNREADABLE)?.map(open).transpose()?;
+            source.sequel(configured, damage).await.context(UNREADABLE)?
+        }
+    };
+    match (&sequel, source) {
+        (Some(sequel), _) => say_what_is_known(sequel, purpose.accept_lost_logouts).await?,
         (None, Source::Backup(_)) if !purpose.exactly => println!(
             "Repeat the logouts, changes of password and takedowns since the backup: no archive \
              knows of them."

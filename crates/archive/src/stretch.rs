@@ -1,0 +1,135 @@
+//! What one stretch of history knows of each restored partition, and up to when.
+//!
+//! Its witness is the latest cut, in any archive, from which that partition can be read. Whatever the
+//! stretch's last cut names beyond that is unknown, and is never taken for nothing.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use halyard_model::{CommitNo, Frontier, PartitionId};
+
+use crate::{
+    Moment, PROMISED_LAG,
+    cuts::Cut,
+    objects::unless_lost,
+    runs::{End, Run},
+};
+
+pub struct Stretch {
+    pub run: Run,
+    /// The restored moment is in it.
+    pub is_own: bool,
+    /// See [`halyard_partition::amending::Witness::was_left`].
+    pub was_left: bool,
+}
+
+/// A time of which the archive lacks a restored partition's commits.
+pub struct Gap {
+    pub partition: PartitionId,
+    /// `None` if it may reach back to the restored moment.
+    pub since_ms: Option<u64>,
+    /// It has no more than the archive may always lag.
+    pub is_brief: bool,
+}
+
+/// A restored partition.
+#[derive(Clone, Copy)]
+pub struct Share<'a>(pub &'a Frontier, pub PartitionId);
+
+impl Share<'_> {
+    /// The partitions at `later` that have some of its owners.
+    fn parts(self, later: &Frontier) -> impl Iterator<Item = PartitionId> {
+        let Self(restored, of) = self;
+        later.map.partition_ids().filter(move |id| restored.map.shares_owners(of, &later.map, *id))
+    }
+
+    fn is_in(self, cut: &Cut) -> bool {
+        self.parts(&cut.frontier).all(|id| cut.has(id))
+    }
+
+    fn has_grown(self, earlier: &Frontier, later: &Frontier) -> bool {
+        self.parts(later).any(|id| {
+            let is_ancestor = |it: &_| earlier.map.shares_owners(*it, &later.map, id);
+            let mut ancestors = self.parts(earlier).filter(is_ancestor);
+            ancestors.any(|it| commit_of(earlier, it) < commit_of(later, id))
+        })
+    }
+}
+
+impl Stretch {
+    pub fn last(&self) -> &End {
+        &self.run.ends[0]
+    }
+
+    /// That of its first cut, unless the moment is in it.
+    pub fn start(&self) -> Option<&Frontier> {
+        (!self.is_own).then_some(&self.run.first.frontier)
+    }
+
+    /// The partitions at `later` that may have what a restored one lacks.
+    pub fn news(&self, share: Share, later: &Frontier) -> Vec<PartitionId> {
+        let is_ahead = |id| commit_of(later, id) > commit_of(share.0, share.1);
+        share.parts(later).filter(|id| !self.is_own || is_ahead(*id)).collect()
+    }
+
+    pub fn witness(&self, share: Share) -> Option<&End> {
+        self.run.ends.iter().find(|end| share.is_in(&end.cut))
+    }
+
+    /// `end` itself, or a cut from before an object that it needs was damaged.
+    pub async fn readable(&self, share: Share<'_>, end: &End) -> Result<Option<End>> {
+        let is_readable = async |cut: &Cut| {
+            let moment = Moment::of(end.objects.clone(), cut.clone());
+            let read = moment.verify_some(&self.news(share, &cut.frontier)).await;
+            anyhow::Ok(unless_lost(read)?.is_some())
+        };
+        if is_readable(&end.cut).await? {
+            return Ok(Some(end.clone()));
+        }
+        let (mut names, mut best) = (&end.names[..], None);
+        while let (earlier, [middle, later @ ..]) = names.split_at(names.len() / 2) {
+            match unless_lost(end.objects.cut(*middle).await)? {
+                Some(cut) if share.is_in(&cut) && is_readable(&cut).await? => {
+                    (names, best) = (later, Some(End { cut, ..end.clone() }));
+                }
+                _ => names = earlier,
+            }
+        }
+        Ok(best)
+    }
+
+    /// What lies between `witness` and the stretch's end.
+    pub async fn gap(&self, share: Share<'_>, witness: Option<&End>) -> Result<Option<Gap>> {
+        let (End { objects, cut: last, names }, first) = (self.last(), &self.run.first);
+        let gap = |since_ms, is_brief| Ok(Some(Gap { partition: share.1, since_ms, is_brief }));
+        if self.news(share, &last.frontier).is_empty()
+            || witness.is_some_and(|it| !share.has_grown(&it.cut.frontier, &last.frontier))
+        {
+            return Ok(None);
+        }
+        // The archive was begun after the moment, and has none of what came between.
+        if witness.is_none() && self.is_own && share.has_grown(share.0, &first.frontier) {
+            return gap(None, false);
+        }
+        let since_ms = witness.map_or(first, |it| &it.cut).name.time_ms;
+        // An idle or stopped cluster writes no cuts.
+        let next = names.iter().find(|it| it.time_ms > since_ms).filter(|_| witness.is_some());
+        let began_ms = next.map_or(since_ms, |it| it.time_ms);
+        let is_soon =
+            |time_ms: u64| Duration::from_millis(time_ms.abs_diff(began_ms)) <= PROMISED_LAG;
+        // A partition that has failed lacks only its last commits, however long the others went on.
+        let has_copy = |id| last.tracks.get(&id).is_some_and(|it| it.written.is_some());
+        let has_stopped = match names.iter().rfind(|it| is_soon(it.time_ms)) {
+            Some(name) if share.parts(&last.frontier).all(has_copy) => {
+                let soon = unless_lost(objects.cut(*name).await)?;
+                soon.is_some_and(|it| !share.has_grown(&it.frontier, &last.frontier))
+            }
+            _ => false,
+        };
+        gap(Some(since_ms), is_soon(last.name.time_ms) || has_stopped)
+    }
+}
+
+pub fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {
+    log.partitions[usize::from(id.0)].commit
+}
