@@ -2,6 +2,7 @@
 
 mod rooms;
 mod server;
+mod traces;
 
 use std::collections::BTreeSet;
 
@@ -116,6 +117,7 @@ impl Play {
                 restoring.hear(end.server.rows.borrow().newest_rows(), witness, &report).unwrap();
             bridges.extend(halyard_bridge_queues::amend(&later).unwrap());
             halyard_accounts::amend(&later).unwrap();
+            halyard_accounts::amend_files(&later).unwrap();
             halyard_history::amend_lost_state(&later, server_name!("hs.test")).unwrap();
             halyard_history::amend(&later, server_name!("hs.test")).unwrap();
         }
@@ -173,6 +175,13 @@ impl Play {
             }
         }
 
+        let histories = witnesses.iter().copied().chain([&moment.server]);
+        let had =
+            BTreeSet::from_iter(histories.flat_map(|it| traces::found(it, &self.world.traces)));
+        let mut lost = &had - &traces::found(&server, &had);
+        lost.retain(|it| it.is_owed_by(&server));
+        assert!(lost.is_empty(), "{diary}\na history had {lost:?}");
+
         let mut bridges = after.clone();
         bridges.retain(|it| matches!(it, Right::Bridge(..)));
         assert_eq!(server.followed(&self.world), bridges, "{diary}\nthe partition's copy is stale");
@@ -205,8 +214,8 @@ impl Play {
 
 #[test]
 fn no_chain_brings_back_what_was_ended_or_takes_what_should_stay() {
-    let seeds = std::env::var("SEEDS").map_or(200, |it| it.parse().unwrap());
-    for seed in 0..seeds {
+    let number = |name, unset| std::env::var(name).map_or(unset, |it| it.parse().unwrap());
+    for seed in (number("FIRST_SEED", 0)..).take(number("SEEDS", 200) as usize) {
         let mut play = Play::new(seed);
         let mut moments = vec![play.now()];
         for _ in 0..6 {

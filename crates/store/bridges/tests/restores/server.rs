@@ -13,13 +13,20 @@ use halyard_protocol::{
     accounts::*,
     backing::{EndBacking, RemoveLink},
     bridges::*,
+    email::{AddAddress, Address, ListAddresses, ListedAddress, Listing, RemoveAddress},
     server_policy::{ChangePolicy, ReadPolicy},
-    sign_on::{EndBridgedSessions, ExternalId, GotBy, Link, ReadLink},
+    sign_on::{
+        CreateAccountFor, EndBridgedSessions, ExternalId, GotBy, Lineage, Link, ReadLink, Refresh,
+        Renew,
+    },
 };
 use rand::prelude::*;
 use ruma::{OwnedUserId, server_name};
 
-use crate::rooms::{self, Departure, ROOMS, Seat};
+use crate::{
+    rooms::{self, Departure, ROOMS, Seat},
+    traces::{self, Kind, Trace},
+};
 
 pub const USERS: [&str; 3] = ["ann", "bob", "cy"];
 const NAMES: [&str; 2] = ["one", "two"];
@@ -35,6 +42,9 @@ pub enum Right {
     Token(&'static str, u64, Option<&'static str>),
     Admin(&'static str),
     Unlocked(&'static str),
+    Unsuspended(&'static str),
+    /// An email address, by which a password can be reset.
+    Address(&'static str, u64),
     Link(&'static str, &'static str),
     /// The nth use of a registration token.
     Use(u64, u32),
@@ -47,6 +57,11 @@ pub enum Right {
 #[derive(Clone, Copy, Debug)]
 pub enum Deed {
     Register,
+    RegisterByProvider,
+    Refresh,
+    SetSuspended(bool),
+    SetAddress(bool),
+    Add(Kind),
     LogIn,
     LogInAgain,
     LogOut,
@@ -74,7 +89,7 @@ pub enum Deed {
 }
 
 #[rustfmt::skip]
-pub const DEEDS: [Deed; 42] = {
+pub const DEEDS: [Deed; 53] = {
     use {Deed::*, Membership::*};
     [
         Register, Register, Register, LogIn, LogIn, LogIn, LogInAgain, LogOut, LogOutAll, SetPassword,
@@ -82,7 +97,9 @@ pub const DEEDS: [Deed; 42] = {
         SetLink(true), SetLink(false), MakeToken, SpendToken, LimitToken, DeleteToken, AddBridge,
         LogInByBridge, RemoveBridge, Deny(true), Deny(false), AllowOnly, Finalize, Finalize, Finalize,
         Dehydrate, Dehydrate, DeleteDehydrated, Become(Join), Become(Join), Become(Join),
-        Become(Invite), Become(Knock), Become(Leave), Become(Ban),
+        Become(Invite), Become(Knock), Become(Leave), Become(Ban), RegisterByProvider, Refresh,
+        SetSuspended(true), SetSuspended(false), SetAddress(true), SetAddress(true), SetAddress(false),
+        Add(Kind::Upload), Add(Kind::Filter), Add(Kind::Takedown), Add(Kind::Ticket),
     ]
 };
 
@@ -95,6 +112,7 @@ pub struct World {
     /// The devices that somebody has logged out, in whichever history.
     pub logged_out: BTreeSet<String>,
     devices: BTreeSet<String>,
+    pub traces: BTreeSet<Trace>,
 }
 
 pub struct Server {
@@ -116,7 +134,7 @@ pub fn id_of(name: &str) -> OwnedUserId {
     format!("@{name}:hs.test").try_into().unwrap()
 }
 
-fn token_hash(made: u64, bridge: Option<&str>) -> [u8; 32] {
+pub fn token_hash(made: u64, bridge: Option<&str>) -> [u8; 32] {
     let last = bridge.map_or(made, |id| Life::of_bridge(id).0);
     [made, made, made, last].map(u64::to_le_bytes).concat().try_into().unwrap()
 }
@@ -164,7 +182,7 @@ impl Server {
         self.rows.borrow().read(query).unwrap()
     }
 
-    fn password(&self, user: &str) -> Option<String> {
+    pub fn password(&self, user: &str) -> Option<String> {
         self.read(ReadCredentials { user: id_of(user) })?.password_hash
     }
 
@@ -250,6 +268,10 @@ impl Server {
             all.extend(
                 (!account.is_locked && !facts.is_deactivated()).then_some(Right::Unlocked(name)),
             );
+            let is_free = !account.is_suspended && !facts.is_deactivated();
+            all.extend(is_free.then_some(Right::Unsuspended(name)));
+            let addresses = self.read(ListAddresses { user: id_of(name) });
+            all.extend(addresses.iter().map(|it| Right::Address(name, it.listing.0)));
         }
         for token in self.read(ListRegistrationTokens) {
             let left = token.completed..token.uses_allowed.unwrap();
@@ -317,6 +339,28 @@ impl Server {
                 let password_hash = Some(now.to_string());
                 self.write(now, CreateForOwner(CreateAccount { user, password_hash, login: None }))
             }
+            Deed::RegisterByProvider => {
+                self.write(now, CreateAccountFor { user, id, display_name: None })
+            }
+            Deed::Refresh => {
+                let Session { device, token_hash } = device?;
+                let lineage = Lineage { generation: 2 * now, id: now, parent: 0 };
+                let refresh = Refresh { user: user.clone(), device, token_hash, lineage };
+                self.write(now, Renew { user, key: now.into(), ts: now, lifetime_ms: 1, refresh })
+            }
+            Deed::SetSuspended(is_suspended) => {
+                self.write(now, SetSuspended { user, is_suspended })
+            }
+            Deed::SetAddress(is_listed) => {
+                let address = Address::parse(&format!("{name}@{who}.test")).unwrap();
+                let (id, listing) = (address.id(), Listing(now));
+                let listed = ListedAddress { address, listing, added_ts: now, validated_ts: now };
+                match is_listed {
+                    true => self.write(now, AddAddress { user, checked: None, listed }),
+                    false => self.write(now, RemoveAddress { user, id }),
+                }
+            }
+            Deed::Add(kind) => world.traces.insert(traces::leave(self, now, kind, who)?),
             Deed::LogIn | Deed::LogInAgain => {
                 let device =
                     if matches!(deed, Deed::LogIn) { new_device } else { device?.device.into() };
@@ -346,7 +390,7 @@ impl Server {
             Deed::Unlink => self.account(who).is_some() && self.write(now, EndBacking { user }),
             Deed::Deactivate => {
                 rng.random_bool(0.2)
-                    && self.write(now, DeactivateAsOperator { user, erases: false })
+                    && self.write(now, DeactivateAsOperator { user, erases: rng.random() })
             }
             Deed::SetAdmin(is_admin) => self.write(now, SetAdmin { user, is_admin }),
             Deed::SetLocked(is_locked) => self.write(now, SetLocked { user, is_locked }),
@@ -429,6 +473,7 @@ impl Server {
             (Deed::LogOutAll | Deed::Unlink | Deed::Deactivate, Right::Token(of, ..))
             | (Deed::SetPassword | Deed::Deactivate, Right::Password(of, _))
             | (Deed::LogOutAll | Deed::Deactivate, Right::Dehydrated(of, _))
+            | (Deed::Deactivate, Right::Address(of, _))
             | (Deed::SetAdmin(false), Right::Admin(of)) => *of == who,
             (Deed::AddBridge | Deed::RemoveBridge, Right::Bridge(of, _))
             | (Deed::RemoveBridge, Right::Token(_, _, Some(of))) => *of == name,
