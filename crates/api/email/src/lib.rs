@@ -117,7 +117,7 @@ impl Post {
             Purpose::Add => {
                 let url = self.url(ctx, client, Leave::ToAdd(request.address.clone()));
                 let letter = letters::to_add(&ctx.server_name, &url);
-                let sending = self.send(ctx, Purpose::Add, &request.address, &letter);
+                let sending = self.send(ctx, Purpose::Add, &request.address, &letter, || ());
                 let late = |_| Err(smtp::unreachable());
                 timeout(CLIENT_WAITS_FOR, sending).await.unwrap_or_else(late)?;
             }
@@ -134,15 +134,17 @@ impl Post {
         format!("{}{LINK_PATH}?link={sealed}", self.public_url)
     }
 
+    /// A mail whose confirmation is `overdue` holds up no other.
     async fn send(
         &self,
         services: &Services,
         purpose: Purpose,
         to: &Address,
         letter: &Letter,
+        overdue: impl FnOnce(),
     ) -> Result<()> {
-        let _turn = self.turns[purpose as usize].acquire().await.map_err(Error::unavailable)?;
+        let turn = self.turns[purpose as usize].acquire().await.map_err(Error::unavailable)?;
         services.cluster.outlet().require_open().await?;
-        self.smtp.send(to, letter).await
+        self.smtp.send(to, letter, || (drop(turn), overdue()).0).await
     }
 }

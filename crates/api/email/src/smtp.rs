@@ -1,6 +1,6 @@
 //! Hands a mail to the operator's mail server.
 
-use std::{io, time::Duration};
+use std::{pin::pin, time::Duration};
 
 use halyard_files::Turn;
 use halyard_model::{Error, Result};
@@ -15,11 +15,13 @@ use lettre::{
         self,
         authentication::{Credentials, DEFAULT_MECHANISMS},
         client::{AsyncSmtpConnection, TlsParameters},
-        extension::ClientId,
+        commands::{Data, Mail, Rcpt},
+        extension::{ClientId, Extension, MailBodyParameter, MailParameter},
+        response::{Response, Severity},
     },
 };
 use ruma::ServerName;
-use tokio::time::timeout;
+use tokio::time::{error::Elapsed, timeout};
 
 use crate::{
     letters::Letter,
@@ -27,6 +29,8 @@ use crate::{
 };
 
 const CONNECTED_WITHIN: Duration = Duration::from_secs(15);
+/// Up to the mail's text, another attempt can do no harm.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(25);
 /// A server that is given up on may have taken the mail, which then comes twice. So RFC 5321 has a client wait this long.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(600);
 const PARTED_WITHIN: Duration = Duration::from_secs(1);
@@ -39,6 +43,24 @@ pub struct Smtp {
     start_tls: Option<TlsParameters>,
     credentials: Option<Credentials>,
     from: Mailbox,
+}
+
+enum Fault {
+    Refused(String),
+    Failed(String),
+}
+
+impl From<smtp::Error> for Fault {
+    fn from(error: smtp::Error) -> Self {
+        let is_final = error.is_permanent() || error.is_client();
+        if is_final { Self::Refused(error.to_string()) } else { Self::Failed(error.to_string()) }
+    }
+}
+
+impl From<Elapsed> for Fault {
+    fn from(_: Elapsed) -> Self {
+        Self::Failed("the mail server does not answer".into())
+    }
 }
 
 pub fn recipient(address: &Address) -> Result<Mailbox> {
@@ -85,35 +107,32 @@ impl Smtp {
         Ok(connection)
     }
 
-    /// The outer error is for a server that does not answer.
-    async fn hand_over(&self, message: Message) -> io::Result<Result<(), smtp::Error>> {
-        let mut connection = match timeout(CONNECTED_WITHIN, self.connect()).await? {
-            Ok(connection) => connection,
-            Err(error) => return Ok(Err(error)),
-        };
-        let sent =
-            timeout(CONFIRMED_WITHIN, connection.send(message.envelope(), &message.formatted()))
-                .await?;
+    async fn hand_over(&self, message: Message, overdue: impl FnOnce()) -> Result<(), Fault> {
+        let mut connection = timeout(CONNECTED_WITHIN, self.connect()).await??;
+        let sent = converse(&mut connection, &message, overdue).await;
         _ = timeout(PARTED_WITHIN, connection.abort()).await;
-        Ok(sent.map(drop))
+        sent
     }
 
-    /// A refusal is final, and any other error is worth another attempt.
-    pub async fn send(&self, to: &Address, letter: &Letter) -> Result<()> {
+    /// A refusal is final, and any other error is worth another attempt. `overdue` is called if the
+    /// server has the whole mail, and is slow to say so.
+    pub async fn send(&self, to: &Address, letter: &Letter, overdue: impl FnOnce()) -> Result<()> {
         let message = self.compose(to, letter)?;
-        let sent = Turn::take("mail", "").await.unless_cut(self.hand_over(message)).await.flatten();
-        let (outcome, cause, error) = match sent {
-            Ok(Ok(())) => {
+        let sent = Turn::take("mail", "").await.unless_cut(self.hand_over(message, overdue)).await;
+        let (outcome, cause, error) = match sent
+            .map_err(|it| Fault::Failed(it.to_string()))
+            .flatten()
+        {
+            Ok(()) => {
                 count("sent");
                 return Ok(());
             }
-            Ok(Err(cause)) if cause.is_permanent() || cause.is_client() => {
+            Err(Fault::Refused(cause)) => {
                 let message =
                     "The mail server has refused the mail. Check the address, or ask the operator";
-                ("refused", cause.to_string(), Error::refused(403, "M_THREEPID_DENIED", message))
+                ("refused", cause, Error::refused(403, "M_THREEPID_DENIED", message))
             }
-            Ok(Err(cause)) => ("failed", cause.to_string(), unreachable()),
-            Err(_) => ("failed", "the mail server does not answer".into(), unreachable()),
+            Err(Fault::Failed(cause)) => ("failed", cause, unreachable()),
         };
         count(outcome);
         tracing::warn!(cause, "a mail was not sent");
@@ -134,6 +153,46 @@ impl Smtp {
             .body(body.clone())
             .map_err(Error::invalid_param)
     }
+}
+
+/// The library's own `send` can have only one limit of time for all its steps.
+async fn converse(
+    connection: &mut AsyncSmtpConnection,
+    message: &Message,
+    overdue: impl FnOnce(),
+) -> Result<(), Fault> {
+    let (envelope, text, mut options) = (message.envelope(), message.formatted(), Vec::new());
+    // Only an address can keep it from being ASCII, since all else is encoded.
+    if !text.is_ascii() {
+        let needed = [Extension::SmtpUtfEight, Extension::EightBitMime];
+        if !needed.into_iter().all(|it| connection.server_info().supports_feature(it)) {
+            return Err(Fault::Refused("the mail server lacks SMTPUTF8".into()));
+        }
+        options =
+            vec![MailParameter::SmtpUtfEight, MailParameter::Body(MailBodyParameter::EightBitMime)];
+    }
+    let mail = Mail::new(envelope.from().cloned(), options);
+    timeout(ANSWERED_WITHIN, connection.command(mail)).await??;
+    for to in envelope.to() {
+        timeout(ANSWERED_WITHIN, connection.command(Rcpt::new(to.clone(), Vec::new()))).await??;
+    }
+    let answer = timeout(ANSWERED_WITHIN, connection.command(Data)).await??;
+    expect(&answer, Severity::PositiveIntermediate)?;
+    let mut confirmed = pin!(timeout(CONFIRMED_WITHIN, connection.message(&text)));
+    let answer = match timeout(ANSWERED_WITHIN, &mut confirmed).await {
+        Ok(answer) => answer,
+        Err(_) => {
+            overdue();
+            confirmed.await
+        }
+    };
+    expect(&answer??, Severity::PositiveCompletion)
+}
+
+fn expect(answer: &Response, severity: Severity) -> Result<(), Fault> {
+    let code = answer.code();
+    let odd = || Fault::Failed(format!("the mail server answers {code} out of turn"));
+    (code.severity == severity).then_some(()).ok_or_else(odd)
 }
 
 fn count(outcome: &'static str) {
