@@ -2,11 +2,12 @@
 
 LAST_RELEASE names the last release. With `--control` this release stores it. With `--mixed` one label was typed in each form, and
 with `--invalid` the domain only looks like an international one. With `--wide` it has a full-width letter. Then its usual spelling
-is found only after the finalize.
+is found only after the finalize. With `--back` this release stores it before the finalize, and the last one must find it too.
 """
 # Also: --mixed
 # Also: --invalid
 # Also: --wide
+# Also: --back
 
 import os
 import sys
@@ -30,12 +31,23 @@ async def main() -> list[str]:
         await site.launch("node-1")
         for name in "ann", "bob":
             await site.user(name)
+
+        async def switch_to(program: str) -> None:
+            await site.stop()
+            site.program = program
+            site.start()
+            await site.in_order()
+            await site.listening()
+
+        old, goes_back = site.program, "--back" in sys.argv
+        if goes_back:
+            await switch_to(new)
         await site.must("accounts", "add-email", "ann", SPELLINGS[0])
-        await site.stop()
-        site.program = new
-        site.start()
-        await site.in_order()
-        await site.listening()
+        if goes_back:
+            await switch_to(old)
+            if (await log_in(site, SPELLINGS[0])).status != 200:
+                return ["the last release does not find it"]
+        await switch_to(new)
         if "--wide" in sys.argv:
             if (await log_in(site, SPELLINGS[0])).status != 200 or (await site.admin("accounts", "add-email", "bob", SPELLINGS[0]))[0] == 0:
                 return ["it is not hers before the finalize"]

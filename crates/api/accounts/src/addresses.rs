@@ -5,8 +5,9 @@ use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
     accounts::{CheckedPassword, SetPassword},
     email::{
-        AddAddress, Address, FindOlderThanPassword, Holder, ListAddresses, ListedAddress, Listing,
-        REMOVED_WITH_PASSWORD_SINCE, ReadHolder, RemoveAddress, ResetPassword,
+        AddAddress, Address, FindOlderThanPassword, Holder, IN_ASCII_SINCE, ListAddresses,
+        ListedAddress, Listing, REMOVED_WITH_PASSWORD_SINCE, ReadHolder, RemoveAddress,
+        ResetPassword,
     },
 };
 use ruma::{OwnedUserId, UserId};
@@ -75,12 +76,17 @@ pub async fn add(
     checked: Option<CheckedPassword>,
     address: Address,
 ) -> Result<()> {
-    if let Some((holder, _)) = holder_as_spelt_earlier(cluster, &address).await? {
+    let stored =
+        if cluster.format() < IN_ASCII_SINCE { address.as_typed() } else { address.clone() };
+    let in_another_spelling = match stored == address {
+        true => holder_as_spelt_earlier(cluster, &address).await?,
+        false => holder(cluster, &address).await?,
+    };
+    if let Some((holder, _)) = in_another_spelling {
         return if holder == user { Ok(()) } else { Err(in_use(&address)) };
     }
     let (listing, ts) = (Listing(rand::random()), now_ms());
-    let listed =
-        ListedAddress { address: address.clone(), listing, added_ts: ts, validated_ts: ts };
+    let listed = ListedAddress { address: stored, listing, added_ts: ts, validated_ts: ts };
     cluster.write(AddAddress { user: user.into(), checked, listed }).await?;
     match holder(cluster, &address).await.map_err(Error::in_doubt)? {
         Some((holder, _)) if holder == user => Ok(()),

@@ -20,6 +20,8 @@ use crate::{
 pub const REMOVED_WITH_PASSWORD_SINCE: Format = Format(8);
 /// From then on, a store [keeps](KeepReset) each request for a reset.
 pub const KEEPS_RESETS_SINCE: Format = Format(8);
+/// From then on, a domain is stored in ASCII. Release 0.6.0 finds it only as it is typed.
+pub const IN_ASCII_SINCE: Format = Format(8);
 /// How long an address counts as new.
 pub const NEW_FOR_DAYS: u64 = 30;
 /// For one account.
@@ -68,6 +70,14 @@ impl Address {
                     && !name.contains("=?")
                     && is_dotted(domain, "-")
             })
+    }
+
+    /// As release 0.6.0 would store it. One that has lost how it was typed is taken to have been in Unicode.
+    pub fn as_typed(&self) -> Self {
+        let (name, domain) = self.text.split_once('@').unwrap_or_default();
+        let in_unicode = || format!("{name}@{}", idna::domain_to_unicode(domain).0);
+        let text = self.typed.clone().unwrap_or_else(in_unicode);
+        if Self::is_sound(&text) { Self { text, typed: None } } else { self.clone() }
     }
 
     pub fn as_str(&self) -> &str {
