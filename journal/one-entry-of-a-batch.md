@@ -25,6 +25,7 @@ is then answered. The batch is then asked for in eighths. One bad user among 1,0
 Halves would download the huge answer ten times, and eighths do so five times.
 
 A user whose keys are too large is left out, and the server is not listed under `failures`, since clients then leave all its users alone for minutes.
+It is listed [if nobody else was asked for](bugs/accounts/a-key-query-hid-that-it-had-nothing.md).
 
 ## Slow entries
 

@@ -150,7 +150,7 @@ impl Turns {
 /// A failure counts against a batch only if the server then answers an empty one. The batch is then
 /// asked for in ever smaller parts, so that a user whose keys are huge or odd is the only one missing.
 ///
-/// Fails if asking again may give more. Clients leave such a server alone for minutes.
+/// Fails if asking again may give more, or if nobody was answered for. Clients leave such a server alone for minutes.
 async fn in_parts<T: Clone, A, Asking: Future<Output = Result<A>>>(
     batch: ByUser<T>,
     ask: impl Fn(ByUser<T>) -> Asking,
@@ -158,7 +158,9 @@ async fn in_parts<T: Clone, A, Asking: Future<Output = Result<A>>>(
 ) -> Result<()> {
     let (mut parts, mut is_up, mut outcome) = (VecDeque::from([batch]), false, Ok(()));
     for _ in 0..MOST_PARTS_ASKED {
-        let Some(part) = parts.pop_front() else { return outcome };
+        let Some(part) = parts.pop_front() else {
+            return if answers.is_empty() { Err(Error::unavailable("all fail")) } else { outcome };
+        };
         match ask(part.clone()).await {
             Ok(answer) => answers.push(answer),
             Err(error) if part.len() == 1 && !error.is_refusal() => outcome = Err(error),

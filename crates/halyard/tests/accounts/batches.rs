@@ -107,6 +107,8 @@ async fn a_user_whose_keys_are_too_large_or_fail_hides_nobody_elses() -> Result<
         assert_eq!(found["device_keys"], json!({ CARA: { "A": {} } }));
         assert_eq!(found["failures"]["far.test"].is_object(), is_failure);
     }
+    let alone = json!({ "device_keys": { huge: [] }, "timeout": 60_000 });
+    assert!(ann.post("/keys/query", alone).await?["failures"]["far.test"].is_object());
     Ok(())
 }
 
