@@ -27,7 +27,7 @@ Dex also says `invalid_request` for a `client_id` that is badly encoded, and Zit
 | **The refusal names the token or the user, or comes again after someone else was renewed** | Chosen. The first is immediate, and works for a lone user. The second needs no wording |
 
 The second needs two refusals with a whole renewal between them, since our client may break or be mended at any moment. What it remembers is in one worker's memory, for at most
-10,000 tokens, and losing it costs one more round. If one of Dex's several directories is down while another works, its users are signed out. That costs them a login, where the other choice would let every removal there fail.
+10,000 tokens, and losing it costs one more round. If one of Dex's several directories is down while another works, its users are signed out [after 15 minutes](bugs/accounts/two-errors-of-dex-signed-a-user-out.md). That costs them a login, where the other choice would let every removal there fail.
 
 ## The setting
 

@@ -17,7 +17,7 @@ which would then call the right password wrong whenever somebody guesses at an a
 
 ## Cost
 
-An account with an address can be guessed at twice as fast as one without, where 0.6.0 allowed up to 21 times. `access/address_doubles_the_guesses.py` expects that.
+An account with an address can be guessed at twice as fast as one without, where 0.6.0 allowed up to 21 times. [A later fix](an-address-doubled-the-guesses.md) ended that.
 
 ## Test
 

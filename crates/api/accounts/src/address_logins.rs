@@ -37,11 +37,8 @@ fn stand_in(digest: impl LowerHex) -> OwnedUserId {
     UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id")
 }
 
-/// An account's addresses share one allowance. It is not that of its name, whose 429 would show a
-/// stranger which account his guesses at an address have gone to.
 async fn may_guess(services: &Services, user: &UserId, from: IpAddr) -> bool {
-    let shared = stand_in(services.brief_seal().digest(&format!("addresses of {user}")));
-    services.guess_limiter.check_login(&shared, from).is_ok()
+    services.guess_limiter.allows_by_email(user, from)
         || services.is_familiar(user, from).await && services.check_login(user, from).await.is_ok()
 }
 

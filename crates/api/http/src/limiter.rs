@@ -13,7 +13,9 @@ use std::{
     time::Duration,
 };
 
-use governor::{DefaultDirectRateLimiter, Quota, clock::Clock};
+use governor::{
+    DefaultDirectRateLimiter, Quota, clock::Clock, middleware::StateInformationMiddleware,
+};
 use halyard_model::{Error, Result};
 use quick_cache::sync::Cache;
 use ruma::UserId;
@@ -26,7 +28,7 @@ pub struct Limiter {
 }
 
 struct Bucket {
-    pace: DefaultDirectRateLimiter,
+    pace: DefaultDirectRateLimiter<StateInformationMiddleware>,
     /// Requests that have been given back.
     refunds: AtomicU32,
 }
@@ -60,19 +62,29 @@ impl Limiter {
 
     /// At least one request, and at most half a burst, so that any request can be let in.
     pub fn check_many(&self, key: &str, requests: u32) -> Result<()> {
-        let Some(quota) = self.quota else { return Ok(()) };
+        self.spend(key, requests).map(drop)
+    }
+
+    /// Counts a request, and says whether so many more would be allowed.
+    fn leaves(&self, key: &str, requests: u32) -> bool {
+        self.spend(key, 1).is_ok_and(|left| left.is_none_or(|left| left >= requests))
+    }
+
+    /// What is left of the burst, if the requests were taken from it.
+    fn spend(&self, key: &str, requests: u32) -> Result<Option<u32>> {
+        let Some(quota) = self.quota else { return Ok(None) };
         let requests = NonZeroU32::new(requests.min(quota.burst_size().get() / 2));
         let Ok(bucket) = self.buckets.get_or_insert_with(key, || {
-            let (pace, refunds) = (DefaultDirectRateLimiter::direct(quota), AtomicU32::new(0));
-            Ok::<_, Infallible>(Arc::new(Bucket { pace, refunds }))
+            let pace = DefaultDirectRateLimiter::direct(quota).with_middleware();
+            Ok::<_, Infallible>(Arc::new(Bucket { pace, refunds: AtomicU32::new(0) }))
         });
         let requests = requests.unwrap_or(NonZeroU32::MIN);
         let spend = |refunds: u32| refunds.checked_sub(requests.get());
         if bucket.refunds.fetch_update(Relaxed, Relaxed, spend).is_ok() {
-            return Ok(());
+            return Ok(None);
         }
-        let verdict = bucket.pace.check_n(requests);
-        verdict.expect("they fit in a burst").map_err(|until| {
+        let verdict = bucket.pace.check_n(requests).expect("they fit in a burst");
+        verdict.map(|state| Some(state.remaining_burst_capacity())).map_err(|until| {
             let wait = until.wait_time_from(bucket.pace.clock().now());
             Error::Overloaded { retry_after_ms: wait.as_millis() as u64 + 1 }
         })
@@ -87,38 +99,71 @@ pub fn client_of(address: IpAddr) -> IpAddr {
     }
 }
 
+/// An allowance of logins to each account, which its name and its email addresses share.
+///
+/// A login by name must not show that somebody has guessed at an address, so it has a limit of its own.
+/// A login by address gets only what those by name leave of one that is a little larger.
+struct Logins {
+    by_name: Limiter,
+    in_all: Limiter,
+    burst: u32,
+}
+
+impl Logins {
+    const MORE_BY_EMAIL: u32 = 10;
+
+    fn new(limiter: impl Fn(u32, u64) -> Limiter, burst: u32) -> Self {
+        let in_all = limiter(burst + Self::MORE_BY_EMAIL, 5000);
+        Self { by_name: limiter(burst, 5000), in_all, burst }
+    }
+
+    fn check(&self, user: &UserId) -> Result<()> {
+        self.by_name.check(user.as_str()).inspect(|()| _ = self.in_all.check(user.as_str()))
+    }
+
+    fn allow_by_email(&self, user: &UserId) -> bool {
+        self.in_all.leaves(user.as_str(), self.burst)
+    }
+}
+
 /// Paces the password checks on each account, so that others' guesses don't keep its owner out.
 pub struct GuessLimiter {
-    by_account: Limiter,
+    by_account: Logins,
     /// Says whether an address has been trying an account.
     by_pair: Limiter,
     /// Each account's further allowance, for the addresses that have not.
-    reserve: Limiter,
+    reserve: Logins,
 }
 
 impl GuessLimiter {
     /// `limiter` takes a burst and an interval in milliseconds.
     pub fn new(limiter: impl Fn(u32, u64) -> Limiter) -> Self {
-        let (by_account, by_pair) = (limiter(30, 5000), limiter(2, 3_600_000));
-        Self { by_account, by_pair, reserve: limiter(20, 5000) }
+        let (by_account, by_pair) = (Logins::new(&limiter, 30), limiter(2, 3_600_000));
+        Self { by_account, by_pair, reserve: Logins::new(&limiter, 20) }
     }
 
     pub fn check_login(&self, user: &UserId, address: IpAddr) -> Result<()> {
         let is_new = self.by_pair.check(&format!("{} {user}", client_of(address))).is_ok();
-        match self.by_account.check(user.as_str()) {
-            Err(_) if is_new => self.reserve.check(user.as_str()),
+        match self.by_account.check(user) {
+            Err(_) if is_new => self.reserve.check(user),
             verdict => verdict,
         }
     }
 
+    /// For a login by one of the account's email addresses. It changes nothing for those by its name.
+    pub fn allows_by_email(&self, user: &UserId, address: IpAddr) -> bool {
+        let is_new = self.by_pair.check(&format!("{} email of {user}", client_of(address))).is_ok();
+        self.by_account.allow_by_email(user) || is_new && self.reserve.allow_by_email(user)
+    }
+
     /// One for all such addresses, since a stolen token can make any number of them.
     pub(crate) fn check_familiar(&self, user: &UserId) -> Result<()> {
-        self.reserve.check(&format!("familiar to {user}"))
+        self.reserve.by_name.check(&format!("familiar to {user}"))
     }
 
     /// For a request with the user's token, whose allowance no stranger can touch.
     pub fn check_logged_in(&self, user: &UserId) -> Result<()> {
-        self.by_account.check(&format!("session of {user}"))
+        self.by_account.by_name.check(&format!("session of {user}"))
     }
 }
 
@@ -142,6 +187,17 @@ mod tests {
             limiter.refund_address(office);
         }
         assert_eq!([(); 3].map(|()| limiter.check_address(office).is_ok()), [true, true, false]);
+    }
+
+    #[test]
+    fn guesses_by_email_get_what_those_by_name_leave_and_take_nothing_from_them() {
+        let limiter = GuessLimiter::new(|burst, _| Limiter::new(burst, Duration::from_secs(3600)));
+        let hosts = || (0..100).map(|host| IpAddr::from([192, 0, 2, host]));
+        let by_name = |user| hosts().filter(|it| limiter.check_login(user, *it).is_ok()).count();
+        let by_email = |user| hosts().filter(|it| limiter.allows_by_email(user, *it)).count();
+        let (ann, bob) = (ruma::user_id!("@ann:a"), ruma::user_id!("@bob:a"));
+        assert_eq!((by_name(ann), by_email(ann)), (50, 0));
+        assert_eq!((by_email(bob), by_name(bob)), (20, 50));
     }
 
     /// A known issue.

@@ -259,7 +259,7 @@ impl Provider {
         let asking = async {
             let (client, http) = (self.client(self.metadata(METADATA_KEPT).await?), self.http());
             let token = RefreshToken::new(token);
-            let question = self.verdicts.lock().await.begin();
+            let question = self.verdicts.lock().await.begin(Instant::now().into_std());
             let tokens = client.exchange_refresh_token(&token)?.request_async(&http).await;
             let mut verdicts = self.verdicts.lock().await;
             if http

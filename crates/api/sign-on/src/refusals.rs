@@ -4,7 +4,10 @@
 //! others do for a fault of our own client, which must not sign everyone out. So any other refusal counts
 //! only if it names the token or the user, or comes again after the provider has renewed someone else.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use serde::Deserialize;
 
@@ -34,6 +37,8 @@ const VERDICTS: [&str; 9] = [
 const FILLERS: [&str; 4] = ["is", "was", "has", "been"];
 /// Beyond so many, a refusal is about the provider more likely than about each of them.
 const MOST_DOUBTED: usize = 10_000;
+/// Dex answers 500 for someone whom its directory no longer has, and also while that directory is down.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
 /// A provider's answer, as <https://www.rfc-editor.org/rfc/rfc6749#section-5.2> has it.
 #[derive(Deserialize)]
@@ -63,7 +68,6 @@ impl Refusal {
             (_, code) if NOT_ABOUT_A_USER.contains(&code) => About::SomethingElse,
             (400 | 401 | 403, "invalid_grant" | "token_inactive") => About::User,
             (400 | 401 | 403, _) if self.names_token_or_user() => About::User,
-            // Dex answers 500 for someone whom its own directory no longer has.
             (400 | 401 | 403, _) | (500, "invalid_request") => About::Unclear,
             _ => About::SomethingElse,
         }
@@ -87,14 +91,20 @@ pub struct Verdicts {
     clock: u64,
     /// When the last question began that the provider has answered with a renewal.
     last_renewal_began: u64,
-    /// When each token whose refusal was unclear first got that.
-    doubted: HashMap<String, u64>,
+    /// The tokens whose last refusal was unclear.
+    doubted: HashMap<String, Doubt>,
+}
+
+struct Doubt {
+    since: Instant,
+    /// The first refusal that an outage does not explain.
+    counts_from: Option<u64>,
 }
 
 impl Verdicts {
-    pub fn begin(&mut self) -> Question {
+    pub fn begin(&mut self, at: Instant) -> Question {
         self.clock += 1;
-        Question { began: self.clock, last_renewal_began: self.last_renewal_began }
+        Question { began: self.clock, at, last_renewal_began: self.last_renewal_began }
     }
 
     pub fn note_renewed(&mut self, question: Question, token: &str) {
@@ -104,16 +114,21 @@ impl Verdicts {
 
     /// Whether the provider has withdrawn `token`.
     pub fn is_withdrawn(&mut self, question: Question, token: &str, refusal: &Refusal) -> bool {
-        let since = self.doubted.remove(token);
+        let new = Doubt { since: question.at, counts_from: None };
+        let Doubt { since, counts_from } = self.doubted.remove(token).unwrap_or(new);
         match refusal.about() {
             About::User => true,
-            About::Unclear if since.is_some_and(|it| it < question.last_renewal_began) => true,
+            About::Unclear if counts_from.is_some_and(|it| it < question.last_renewal_began) => {
+                true
+            }
             About::Unclear => {
                 if self.doubted.len() >= MOST_DOUBTED {
                     self.doubted.clear();
                 }
                 self.clock += 1;
-                self.doubted.insert(token.to_owned(), since.unwrap_or(self.clock));
+                let counts = refusal.status < 500 || question.at >= since + LONGEST_OUTAGE;
+                let counts_from = counts_from.or(counts.then_some(self.clock));
+                self.doubted.insert(token.to_owned(), Doubt { since, counts_from });
                 false
             }
             About::SomethingElse => false,
@@ -125,6 +140,7 @@ impl Verdicts {
 #[derive(Clone, Copy)]
 pub struct Question {
     began: u64,
+    at: Instant,
     last_renewal_began: u64,
 }
 
@@ -173,18 +189,37 @@ mod tests {
         let (mut verdicts, unclear) =
             (Verdicts::default(), refusal(400, "invalid_request", "").unwrap());
         let refuse = |verdicts: &mut Verdicts, token| {
-            let question = verdicts.begin();
+            let question = verdicts.begin(Instant::now());
             verdicts.is_withdrawn(question, token, &unclear)
         };
         // Our client breaks while a renewal is under way, and everyone is refused from then on.
-        let early = verdicts.begin();
+        let early = verdicts.begin(Instant::now());
         assert!(!refuse(&mut verdicts, "ann") && !refuse(&mut verdicts, "bob"));
         verdicts.note_renewed(early, "cat");
         assert!(!refuse(&mut verdicts, "ann") && !refuse(&mut verdicts, "bob"));
         // It is mended while Ann's next refusal is on its way.
-        let (late, mended) = (verdicts.begin(), verdicts.begin());
+        let (late, mended) = (verdicts.begin(Instant::now()), verdicts.begin(Instant::now()));
         verdicts.note_renewed(mended, "bob");
         assert!(!verdicts.is_withdrawn(late, "ann", &unclear));
         assert!(refuse(&mut verdicts, "ann") && !refuse(&mut verdicts, "bob"));
+    }
+
+    /// That a longer outage passes for a removal is a known issue.
+    #[test]
+    fn a_providers_own_error_counts_once_it_has_lasted_a_quarter_of_an_hour() {
+        let (mut verdicts, began) = (Verdicts::default(), Instant::now());
+        let failure = refusal(500, "invalid_request", "").unwrap();
+        let signed_out_at = (0..60).find(|minute| {
+            let now = began + Duration::from_secs(minute * 60);
+            let [others, back] = [verdicts.begin(now), verdicts.begin(now)];
+            verdicts.note_renewed(others, "bob");
+            if *minute == 10 {
+                verdicts.note_renewed(back, "ann");
+                return false;
+            }
+            let question = verdicts.begin(now);
+            verdicts.is_withdrawn(question, "ann", &failure)
+        });
+        assert_eq!(signed_out_at, Some(27));
     }
 }
