@@ -28,7 +28,7 @@ The first guess was that every refusal has an `errcode`. The sources say otherwi
 | Home-made gateways and bridges | 204 | That is a success. As an outage it had one notification or transaction sent again and again, and no later one. An empty 200 stays an outage, since a proxy without a route can give one |
 
 A transaction's answer must have `pdus`. A gateway's may be any JSON object, and a bridge's any JSON, as with Synapse: many are home-made, and to refuse
-their `{"ok":true}` would stop them for good. So a proxy that answers 200 in JSON can still cost a push or a bridge's transaction.
+their `{"ok":true}` would stop them for good. So each is [held to the form that it has been giving](bugs/bridges/a-proxys-json-object-swallowed-a-push.md).
 
 ## Keys
 

@@ -12,7 +12,7 @@ Any JSON counted as the bridge's answer.
 
 ## Fix
 
-Only an object or an array does. A proxy that answers 200 with an object still cannot be told from the bridge.
+Only an object or an array does. [A later fix](a-proxys-json-object-swallowed-a-push.md) deals with a proxy's object.
 
 ## Test
 

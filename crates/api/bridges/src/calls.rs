@@ -1,9 +1,13 @@
 //! HTTP requests to a bridge. Its address is the operator's choice, so it may be a private one.
 
-use std::{fmt, io, sync::OnceLock, time::Duration};
+use std::{
+    fmt, io,
+    sync::OnceLock,
+    time::{Duration, Instant},
+};
 
 use halyard_cluster::outlet::Outlet;
-use halyard_peers::{Clearance, Dialer, OperatorsNames, Trust};
+use halyard_peers::{Clearance, Dialer, Habits, OperatorsNames, Trust};
 use halyard_protocol::bridges::Registration;
 use reqwest::{Method, Request, StatusCode, Url, header::AUTHORIZATION};
 use serde::de::IgnoredAny;
@@ -18,7 +22,7 @@ pub enum Failure {
     /// The body's clearance had expired, and was not renewed.
     Withdrawn,
     Unreachable(String),
-    /// Any status but a success, or a success without JSON, as from a proxy in front of the bridge.
+    /// Any status but a success, or one that is not in the bridge's form, as from a proxy in front of the bridge.
     Status(u16, String),
 }
 
@@ -47,6 +51,9 @@ impl fmt::Display for Failure {
             Self::TimedOut => write!(f, "The bridge did not answer in time"),
             Self::Withdrawn => write!(f, "The request was withdrawn"),
             Self::Unreachable(cause) => write!(f, "The bridge cannot be reached: {cause}"),
+            Self::Status(200..300, body) if is_json(body.as_bytes()) => {
+                write!(f, "The answer is not like the bridge's, and may be a proxy's")
+            }
             Self::Status(200..300, _) => write!(f, "The bridge's answer is not JSON"),
             Self::Status(status, _) => write!(f, "The bridge answered with status {status}"),
         }
@@ -72,6 +79,7 @@ pub struct Caller {
     outlet: Outlet,
     /// Made on first use, since that reads the system's certificates.
     dialer: OnceLock<Result<Dialer, String>>,
+    habits: Habits,
 }
 
 pub struct Call<'a> {
@@ -85,7 +93,7 @@ pub struct Call<'a> {
 
 impl Caller {
     pub fn new(outlet: Outlet) -> Self {
-        Self { outlet, dialer: OnceLock::new() }
+        Self { outlet, dialer: OnceLock::new(), habits: Habits::default() }
     }
 
     pub async fn call(&self, bridge: &Registration, call: Call<'_>) -> Result<Vec<u8>, Failure> {
@@ -102,10 +110,14 @@ impl Caller {
         {
             body.extend(chunk);
         }
+        let is_own = || {
+            let (url, is_transaction) = (bridge.url.as_deref(), call.method == Method::PUT);
+            !is_transaction || self.habits.confirm(url.unwrap_or_default(), &body, Instant::now())
+        };
         match response.status() {
             // It can have no body, and no proxy makes one up.
-            StatusCode::NO_CONTENT => Ok(body),
-            status if status.is_success() && is_json(&body) => Ok(body),
+            StatusCode::NO_CONTENT if is_own() => Ok(body),
+            status if status.is_success() && is_json(&body) && is_own() => Ok(body),
             status => Err(Failure::Status(status.as_u16(), String::from_utf8_lossy(&body).into())),
         }
     }

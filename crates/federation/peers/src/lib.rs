@@ -10,6 +10,7 @@ mod dialer;
 mod discovery;
 mod dns;
 mod events;
+mod habits;
 mod keyring;
 mod keys;
 mod outage;
@@ -30,6 +31,7 @@ pub use dialer::{Dialer, Trust};
 pub use dns::{Dns, OperatorsNames, Srv, System as SystemDns};
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;
+pub use habits::Habits;
 use halyard_budget::Resources;
 use halyard_cluster::outlet::Outlet;
 use halyard_identity::Identity;
@@ -93,6 +95,7 @@ struct Shared {
     heard: broadcast::Sender<OwnedServerName>,
     fetches: PlacesAt<OwnedServerName, OwnedRoomId>,
     policy: OnceLock<ReadPolicy>,
+    gateways: Habits,
 }
 
 type ReadPolicy = Box<dyn Fn() -> BoxFuture<'static, Result<Arc<ServerPolicy>>> + Send + Sync>;
@@ -118,6 +121,7 @@ impl Peers {
             heard: broadcast::Sender::new(1024),
             fetches: PlacesAt::new(FETCHES),
             policy: OnceLock::new(),
+            gateways: Habits::default(),
         })))
     }
 

@@ -1,6 +1,6 @@
 //! Push gateways. A client picks the URL, so it is held to the rule for other servers' addresses.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use halyard_model::{Error, Json, Result};
@@ -48,11 +48,16 @@ impl Peers {
         body: &Json,
         clearance: Clearance<'_>,
     ) -> Result<Option<Bytes>> {
-        let (dialer, name, url) = self.transport().await?.gateway(url)?;
-        let (request, body) = (Request::new(Method::POST, url), body.as_str().to_owned().into());
+        let (dialer, name, reached_at) = self.transport().await?.gateway(url)?;
+        let (request, body) =
+            (Request::new(Method::POST, reached_at), body.as_str().to_owned().into());
         let sent = clearance.send(request, body, |it| dialer.send("pushes", it, PATIENCE));
         let Some(response) = sent.await else { return Ok(None) };
         let response = response.map_err(|error| unreached(&name, &error))?;
-        answers::of_gateway(&name, read_body(response, ANSWER_BYTES).await?).map(Some)
+        let answer = answers::of_gateway(&name, read_body(response, ANSWER_BYTES).await?)?;
+        match self.0.gateways.confirm(url, &answer, Instant::now()) {
+            true => Ok(Some(answer)),
+            false => Err(Error::unavailable(format!("{name} answers in another form than usual"))),
+        }
     }
 }
