@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use halyard_cluster::Cluster;
-use halyard_model::{agreed_ms, note_outvoted, now_ms};
+use halyard_model::{agreed_ms, note_outvoted, now_ms, watch_for_jumps};
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 pub const FAR_MS: u64 = 3_600_000;
 const ASKED_EVERY: Duration = Duration::from_secs(30);
+const WATCHED_EVERY: Duration = Duration::from_secs(5);
 /// A node that is down delays a start by no more than twice this.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// All are asked only if one of these differs from us.
@@ -35,6 +36,12 @@ pub fn serve(network: &Network) {
 /// Goes on after it has returned.
 pub async fn follow_majority(cluster: &Cluster) {
     compare(cluster).await;
+    cluster.network().spawn(async {
+        loop {
+            watch_for_jumps();
+            sleep(WATCHED_EVERY).await;
+        }
+    });
     let asker = cluster.clone();
     cluster.network().spawn(async move {
         loop {

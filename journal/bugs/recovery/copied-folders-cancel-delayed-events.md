@@ -17,6 +17,16 @@ a running node has seen is the same in both runs. So no rule sends the event in 
 
 Having a cancellation wait for all three replicas would tell them apart, but then nobody could cancel while one node is down. Sending in both runs would publish what its author had withdrawn.
 
+A second look weighed three more ways, and built none.
+
+| Way | Why not |
+|---|---|
+| A lease: without the third node, the two take no cancellation for some seconds, so a shorter gap hides none | Copying folders takes longer than any wait that a caller could bear |
+| Ask the sync nodes, through which every cancellation passes | In the case that was found, two of the three stop with their folders |
+| Send at least a call's leave, which is nearly always harmless | It would break an acknowledged cancellation. A caller who is still there restarts the event, which already keeps it |
+
+The failed event keeps its content, and its user can read both that and the reason.
+
 ## Test
 
 `keeping/copied_folders_cancel_delayed_events.py` expects it.

@@ -15,5 +15,11 @@ Found by a model's reading of every use of the clock.
 
 Moving all of a user's events would keep their order, but make each late by the length of any long outage. Outages are commoner than wrong clocks, so the dates are believed.
 
-**Tests.** `tests/known_issues/keeping/fast_clock_sends_a_delayed_event_early.py` shows the fault. `outage_reorders_delayed_events.py` and
+**Fixed for a running process.** Each store holds its clock against the monotonic one, and remembers its last 64 settings with the dates that each has shown. An event is due by the slowest setting that
+may have dated it. No row changes, so a jump that is undone leaves no trace, and the events from before a jump keep their order. Every replica watches, so a failover keeps that knowledge, and a restart loses it.
+A steady clock for the whole process was not chosen: one that began wrong and was then put right would go on dating new events wrongly.
+
+It costs lateness in two cases. A suspended machine's pause looks like a jump, and so does the correction of a clock that began slow, for events from before the time that it began with.
+
+**Tests.** `fixed/delayed_events/clock_jump_sends_a_delayed_event_early.py` shows the fix. `tests/known_issues/keeping/fast_clock_sends_a_delayed_event_early.py` shows the fault that is left. `outage_reorders_delayed_events.py` and
 `slow_clock_sends_a_delayed_event_early.py`, in `tests/known_issues/fixed`, guard against that attempt's.

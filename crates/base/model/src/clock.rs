@@ -1,7 +1,10 @@
 //! The wall clock, which other servers and stored rows go by. It can go back.
 
+mod jumps;
+
 use std::{sync::RwLock, time::Instant};
 
+pub use jumps::{jumped_ahead_since_ms, watch_for_jumps};
 use ruma::MilliSecondsSinceUnixEpoch;
 
 /// What most of the cluster's clocks showed at a moment, while ours is far from that.

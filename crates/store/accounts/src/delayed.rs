@@ -1,6 +1,6 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Error, Format, Json, MEMBER, Result, agreed_ms};
+use halyard_model::{Error, Format, Json, MEMBER, Result, agreed_ms, jumped_ahead_since_ms};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
@@ -81,6 +81,11 @@ fn find(rows: &Rows, id: &DelayId) -> Result<Delayed> {
     DELAYED.get(rows, (&id.user, &id.name)).ok_or_else(unknown_delay)
 }
 
+/// By the clock as it is now set.
+fn due_ts(delayed: &Delayed) -> u64 {
+    delayed.due_ts() + jumped_ahead_since_ms(delayed.since_ts)
+}
+
 fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
     let ScheduleDelayed {
         id,
@@ -101,7 +106,7 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
     for row in DELAYED.scan(txn, (&id.user,)) {
         match row.value.stage {
             Stage::Final { ts, .. } => finals.push((ts, row.key.1)),
-            _ => waits_ms.push(row.value.due_ts().saturating_sub(now)),
+            _ => waits_ms.push(due_ts(&row.value).saturating_sub(now)),
         }
     }
     if let Some(&next_due_in_ms) = waits_ms.iter().min().filter(|_| waits_ms.len() >= MAX_SCHEDULED)
@@ -142,7 +147,7 @@ fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
     }
     in_order(txn, &id)?;
     unmark(txn, &id);
-    let was_due = delayed.due_ts() <= agreed_ms();
+    let was_due = due_ts(&delayed) <= agreed_ms();
     let restarted = Delayed { since_ts: agreed_ms().max(delayed.since_ts), ..delayed };
     DELAYED.without_undo().put(txn, (&id.user, &id.name), &restarted);
     if was_due {
@@ -166,7 +171,7 @@ fn cancel(txn: &mut Txn, CancelDelayed { id }: CancelDelayed) -> Result<()> {
 
 fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Result<Claim> {
     let (key, mut delayed) = ((&id.user, &id.name), find(txn, &id)?);
-    let by_ms = delayed.due_ts().saturating_sub(agreed_ms());
+    let by_ms = due_ts(&delayed).saturating_sub(agreed_ms());
     match delayed.stage {
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
         Stage::Scheduled if by_ms > 0 && !even_if_early => {
@@ -222,14 +227,14 @@ fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
 fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
     let now = agreed_ms();
     let waits = |it: &Delayed| {
-        it.room == room && it.due_ts() <= now && !matches!(it.stage, Stage::Final { .. })
+        it.room == room && due_ts(it) <= now && !matches!(it.stage, Stage::Final { .. })
     };
     let line = Vec::from_iter(DELAYED.scan(rows, (user,)).filter(|row| waits(&row.value)));
     let is_one_aside = line.iter().any(|row| INVITES_ASIDE.contains(rows, (user, &row.key.1)));
     let (user, name) = line
         .into_iter()
         .filter(|row| !is_one_aside || !bears_on_invites(&row.value))
-        .min_by_key(|row| (row.value.due_ts(), row.value.stage == Stage::Scheduled, row.commit))?
+        .min_by_key(|row| (due_ts(&row.value), row.value.stage == Stage::Scheduled, row.commit))?
         .key;
     Some(DelayId { user, name })
 }
@@ -242,7 +247,7 @@ fn bears_on_invites(delayed: &Delayed) -> bool {
 fn is_plainly_behind(rows: &Rows, user: &UserId, own: &Delayed) -> bool {
     DELAYED.scan(rows, (user,)).map(|row| row.value).any(|it| {
         it.room == own.room
-            && it.due_ts() < own.due_ts()
+            && due_ts(&it) < due_ts(own)
             && !matches!(it.stage, Stage::Final { .. })
             && !bears_on_invites(&it)
     })
