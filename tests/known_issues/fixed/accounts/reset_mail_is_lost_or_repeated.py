@@ -56,7 +56,9 @@ async def case() -> str | None:
             with clock(360):
                 site.start("store-1")
             await site.in_order()
-        await ann.insist("POST", "/account/password/email/requestToken", {"email": "ann@mail.test", "client_secret": "s", "send_attempt": 1})
+        await ann.insist(
+            "POST", "/account/password/email/requestToken", {"email": "ann@mail.test", "client_secret": "s", "send_attempt": 1}
+        )
         if KILLED:
             site.kill("node-1")
             is_busy = False

@@ -32,7 +32,8 @@ async def case() -> str | None:
         ann, bob = await site.user("ann"), await site.user("bob")
         stored = number = 0
         while stored < 64 << 20:
-            assert (number := number + 1) < 100
+            number += 1
+            assert number < 100
             stored += (await preview(ann, f"{url}/{number}.png")).ok("a picture").get("matrix:image:size", 0)
         if not CONTROL:
             assert (await preview(ann, url)).ok("Ann's preview") == {"og:title": "News"}

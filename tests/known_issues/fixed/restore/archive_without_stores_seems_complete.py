@@ -46,7 +46,8 @@ async def main() -> list[str]:
         site.wipe(*site.keepers)
         bucket.before = None
         wrong = {
-            "a restore undoes the logout unasked": "had no copy" not in (await site.admin("restore", backup, on="store-1"))[1] and not CONTROL,
+            "a restore undoes the logout unasked": "had no copy" not in (await site.admin("restore", backup, on="store-1"))[1]
+            and not CONTROL,
             "a takeover undoes it": "the server went on" not in (await twin.admin("take-over"))[1],
         }
         return [what for what, holds in wrong.items() if holds]

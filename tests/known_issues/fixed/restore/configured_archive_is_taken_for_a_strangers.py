@@ -3,7 +3,6 @@
 Two restores lie between, and the second came from a copy. With --control it came from the archive.
 """
 
-
 import shutil
 from pathlib import Path
 
