@@ -55,6 +55,7 @@ class Record:
             "machines": 1,
             "busy_cores": busy,
             "process_cores": rates["process_s"],
+            "merging_cores": rates["merging_s"],
             "stolen_cores": rates["stolen_s"],
             "busiest_percent": 100 * busy / self.summary["cores"],
             "largest_mib": max(sample["process_mib"] for sample in samples),

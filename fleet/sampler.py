@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from meeting import Meeting
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 SAMPLES_PER_SCRAPE = 5
 TRAFFIC_COLUMNS = {"received": 0, "sent": 8, "packets": 9}  # Of /proc/net/dev.
+MERGING_THREADS = "compact"  # How their names begin.
 
 
 def machine_figures() -> dict[str, float]:
@@ -67,6 +69,17 @@ def count_open_files(pid: int | None) -> int:
         return 0
 
 
+def merging_ticks(pid: int) -> int:
+    """The CPU that a process has spent on merging its stores' files."""
+    ticks = 0
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            name, _, rest = (thread / "stat").read_text().partition("(")[2].rpartition(")")
+            if name.startswith(MERGING_THREADS):
+                ticks += sum(map(int, rest.split()[11:13]))
+    return ticks
+
+
 def read_lines(path: str) -> list[str]:
     return Path(path).read_text().splitlines()
 
@@ -87,6 +100,7 @@ class Sampler:
     ) -> None:
         self._meeting, self._pid, self._scrape = meeting, pid, scrape
         self._cpu_by_pid: dict[int, tuple[int, int]] = {}  # Ticks in its code, and in the kernel.
+        self._merging_by_pid: dict[int, int] = {}
         self._metrics: dict[str, float] = {}
         self._traffic = Traffic()
         self._ending = threading.Event()
@@ -117,12 +131,16 @@ class Sampler:
                 fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
                 self._cpu_by_pid[pid] = int(fields[11]), int(fields[12])
                 resident = int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20
+                # Those threads end before their process does.
+                merging = max(merging_ticks(pid), self._merging_by_pid.get(pid, 0))
+                self._merging_by_pid[pid] = merging
         except OSError:
             pass  # It has just ended.
         code_s, kernel_s = (
             sum(ticks[part] for ticks in self._cpu_by_pid.values()) / TICKS_PER_S for part in (0, 1)
         )
         process = {"process_s": round(code_s + kernel_s, 2), "kernel_s": kernel_s}
+        process["merging_s"] = sum(self._merging_by_pid.values()) / TICKS_PER_S
         process["process_mib"] = resident
         machine = machine_figures() | self._traffic.totals()
         return {"at": round(time.monotonic(), 3)} | process | machine

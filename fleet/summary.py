@@ -34,6 +34,7 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
     cores = {role: used["process_cores"] for role, used in usage["roles"].items()}
     of_slices = cores.pop(SIMULATOR, 0)
     by_role = ", ".join(f"{role} {each:.2f}" for role, each in cores.items())
+    merging = sum(used["merging_cores"] for used in usage["roles"].values())
     workers, stores = (
         [role for role in cores if wanted in role.split("+")] for wanted in ("sync", "store")
     )
@@ -45,7 +46,8 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
     parts = [
         f"{phase['deliveries_per_s']:.0f} deliveries/s",
         ", ".join(f"{name} {ms:.0f}" for name, ms in times.items() if ms is not None) + " ms",
-        f"{sum(cores.values()):.2f} cores ({by_role}), simulators {of_slices:.2f}",
+        f"{sum(cores.values()):.2f} cores ({by_role}), {merging:.2f} of them merging files",
+        f"simulators {of_slices:.2f}",
         f"worker {largest_mib:.0f} MiB",
         ", ".join(
             f"{sum(cores[role] for role in roles) / per_s * 1e6:.0f} µs/{what}"

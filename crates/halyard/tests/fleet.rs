@@ -325,7 +325,9 @@ fn a_world_is_made_once_and_played_with_faults_and_then_with_fewer_workers() {
     assert_eq!(report["headlines"][1]["phase"], "trial");
     assert_eq!(report["counters"]["compared_devices"], report["counters"]["devices"]);
     assert_eq!(report["usage"][1]["roles"]["sync"]["machines"], 2.0);
-    assert!(report["usage"][1]["roles"]["log+store"]["process_cores"].as_f64() > Some(0.0));
+    let cores = |role: &str, kind: &str| report["usage"][1]["roles"][role][kind].as_f64().unwrap();
+    assert!(cores("log+store", "process_cores") > cores("log+store", "merging_cores"));
+    assert_eq!(cores("sync", "merging_cores"), 0.0);
 
     let (printed, again) = play(folder.path(), &hosts, &["--steps=2x1"]);
     assert!(!printed.contains("Making accounts"), "{printed}");
