@@ -35,8 +35,8 @@ This is the same twelfth with ten rooms for each account (`--steps 0.5x15,1x60 -
 | The next is paused | 2.4, 2.2, 2.9; 2.1, 1.8, 2.0 | **2.1, 2.6, 2.4**; 1.9, 1.7, 1.9 | 2 |
 | The third is cut off | 3.0, 2.9, 2.7; 2.8, 2.5, 2.5 | **2.5, 2.7, 2.4; 2.1, 2.5**, 1.9 | 2 |
 
-A cut costs about 0.4 s less, a kill a little more, and the goal is missed. **The calm peak is 12% dearer here, and the stores 24%.** That is not traced.
-The runs above did not show it, and differ in the world, in the network namespaces that a cut needs, and in every commit after `f9e2c77b`.
+A cut costs about 0.4 s less, a kill a little more, and the goal is missed. **The calm peak is 12% dearer here, and the stores 24%.** The runs above did not show it.
+We later found that [each world's merges](a-regression-that-was-a-world.md) make a difference of that size.
 
 ## On 370 machines
 
