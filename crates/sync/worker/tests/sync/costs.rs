@@ -224,10 +224,17 @@ pub async fn stragglers(world: &World, count: usize) -> Vec<(String, Client)> {
     all
 }
 
+/// The same, asking for all state. So their reads go in no batch, and they wait for places as first syncs do.
+pub async fn whole_stragglers(world: &World, count: usize) -> Vec<(String, Client)> {
+    let mut all = stragglers(world, count).await;
+    all.iter_mut().for_each(|(_, client)| client.params.full_state = true);
+    all
+}
+
 #[tokio::test(start_paused = true)]
 async fn devices_catch_up_a_few_at_a_time_and_one_that_is_up_to_date_goes_ahead() {
     let (world, _, mut ann) = ann_and_bob().await;
-    let (stragglers, cold) = (stragglers(&world, 300).await, world.worker());
+    let (stragglers, cold) = (whole_stragglers(&world, 300).await, world.worker());
     ann.sync(&cold).await;
     let poll = ann.park(&cold).await;
     world.lock().delays_ms = vec![100; 5000];

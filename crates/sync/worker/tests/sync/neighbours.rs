@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     client::*,
-    costs::stragglers,
+    costs::whole_stragglers,
     loads::{count_reads, name_near},
     world::*,
 };
@@ -67,7 +67,7 @@ async fn what_was_read_of_a_leaver_is_not_trusted_past_changes_that_the_worker_n
 #[tokio::test(start_paused = true)]
 async fn slow_stores_get_no_more_reads_at_once_however_long_devices_take_to_catch_up() {
     let world = World::new();
-    let (stragglers, cold) = (stragglers(&world, 600).await, world.worker());
+    let (stragglers, cold) = (whole_stragglers(&world, 600).await, world.worker());
     world.lock().delays_ms = vec![1500; 10_000];
     let catch_ups = join_all(stragglers.iter().map(|(_, client)| client.ask(&cold)));
     assert!(timeout(Duration::from_secs(20), catch_ups).await.is_err());
@@ -91,7 +91,7 @@ async fn a_large_account_that_catches_up_alone_has_more_reads_under_way() {
 #[tokio::test(start_paused = true)]
 async fn a_device_that_another_worker_has_just_answered_does_not_queue_behind_old_tokens() {
     let world = World::new();
-    let (stragglers, cold) = (stragglers(&world, 500).await, world.worker());
+    let (stragglers, cold) = (whole_stragglers(&world, 500).await, world.worker());
     let mut ann = Client::new(&world, "ann");
     world.send("r", [member("ann", "join")]);
     ann.sync(&world.worker()).await;
