@@ -6,6 +6,7 @@ Found by the model-run test of clients.
 
 **Cause.** That path wrote a command of its own, past the one that leaves the jobs for those joins.
 
-**Fix.** It is a third kind of `NewAccount`. That is format 8, so a cluster that is not finalized still joins no room for it.
+**Fix.** It is a third kind of `NewAccount`. That is format 8, so until the finalize the command makes the joins itself, and names any
+that fails.
 
-**Test.** `fixed/restore/account_given_back_misses_the_default_rooms.py`.
+**Test.** `fixed/restore/account_given_back_misses_the_default_rooms.py`, and `upgraded/newcomers_join_before_the_finalize.py`.
