@@ -2,7 +2,8 @@
 //!
 //! A body is charged for its bytes as they arrive, so a slow sender holds only what it has sent.
 //! Before anything parses it, it is also charged for what its JSON could grow into. Ordinary
-//! requests are free, and so go on working while large ones are being refused.
+//! requests are free, and so go on working while large ones are being refused. Of one that is slow to
+//! arrive, less is free, since a sender can leave thousands unfinished.
 
 use std::time::Duration;
 
@@ -13,7 +14,10 @@ use halyard_model::{Error, Result};
 use halyard_worker::IfLocked;
 use http::request::Parts;
 use http_body_util::BodyExt;
-use tokio::time::timeout;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout, timeout_at},
+};
 
 use crate::{
     Services,
@@ -23,11 +27,14 @@ use crate::{
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 const FREE_BYTES: usize = 256 << 10;
+const SLOW_AFTER: Duration = Duration::from_millis(250);
+const FREE_BYTES_IF_SLOW: usize = 16 << 10;
 
 /// A request's share of the budget, to be held until it is answered.
 #[derive(Default)]
 pub struct Charge {
     share: Option<Holding>,
+    is_slow: bool,
     pub bytes: usize,
 }
 
@@ -35,12 +42,13 @@ impl Charge {
     /// `None` unless the body is free.
     pub(crate) fn for_ordinary(body: &[u8]) -> Option<Self> {
         let bytes = parsed_size(body);
-        (bytes <= FREE_BYTES).then_some(Self { share: None, bytes })
+        (bytes <= FREE_BYTES).then_some(Self { bytes, ..Self::default() })
     }
 
     async fn raise_to(&mut self, bytes: usize, services: &Services, head: &Parts) -> Result<()> {
         self.bytes = bytes;
-        if bytes <= FREE_BYTES {
+        let free = if self.is_slow { FREE_BYTES_IF_SLOW } else { FREE_BYTES };
+        if bytes <= free {
             return Ok(());
         }
         let share = match &mut self.share {
@@ -50,7 +58,7 @@ impl Charge {
                 none.insert(bodies.take(Box::pin(sender(services, head)).await?, 0)?)
             }
         };
-        share.raise_to(bytes - FREE_BYTES)
+        share.raise_to(bytes - free)
     }
 }
 
@@ -81,11 +89,20 @@ pub async fn read(
         return Err(Error::refused(408, "M_UNKNOWN", "The body did not arrive within 30 s"));
     };
     if read.is_err() {
-        // Closing on unread bytes would reset the connection before the client read our answer.
-        let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
-        tokio::spawn(timeout(BODY_TIMEOUT, discard));
+        discard(body);
     }
     read
+}
+
+/// Closing on unread bytes would reset the connection before the client read our answer. Each connection
+/// keeps its buffers meanwhile, so beyond some number they are closed all the same.
+pub fn discard(mut body: Body) {
+    static UNDER_WAY: Semaphore = Semaphore::const_new(512);
+    let Ok(place) = UNDER_WAY.try_acquire() else { return };
+    tokio::spawn(timeout(BODY_TIMEOUT, async move {
+        let _place = place;
+        while let Some(Ok(_)) = body.frame().await {}
+    }));
 }
 
 async fn collect(
@@ -95,12 +112,21 @@ async fn collect(
     limit: usize,
 ) -> Result<(Bytes, Charge)> {
     let (mut bytes, mut charge) = (Vec::new(), Charge::default());
+    let slow_at = Instant::now() + SLOW_AFTER;
     loop {
         let announced = body.size_hint().lower();
         if announced.saturating_add(bytes.len() as u64) > limit as u64 {
             return Err(Error::too_large(format!("The body is over {limit} bytes")));
         }
-        let Some(frame) = body.frame().await else { break };
+        let frame = match timeout_at(slow_at, body.frame()).await {
+            Ok(frame) => frame,
+            Err(_) => {
+                charge.is_slow = true;
+                charge.raise_to(bytes.capacity(), services, head).await?;
+                body.frame().await
+            }
+        };
+        let Some(frame) = frame else { break };
         let frame =
             frame.map_err(|_| Error::refused(400, "M_NOT_JSON", "The body is cut short"))?;
         if let Some(data) = frame.data_ref() {
@@ -108,6 +134,7 @@ async fn collect(
             charge.raise_to(bytes.capacity(), services, head).await?;
         }
     }
+    charge.is_slow = false;
     charge.raise_to(parsed_size(&bytes), services, head).await?;
     Ok((bytes.into(), charge))
 }

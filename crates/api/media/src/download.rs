@@ -1,8 +1,8 @@
 //! Gives files and thumbnails to our clients and to other homeservers.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::poll_immediate, stream};
 use halyard_budget::{charge, leave_gate, memory_for};
 use halyard_http::{ApiResult, Asker, Client, Ctx, JsonReply, Routes, Signed, WithAsker};
 use halyard_model::{Error, Result};
@@ -194,8 +194,7 @@ impl Media {
             let key = (server.to_owned(), id.clone(), size);
             self.remote.get(&ctx.peers, asker.name(), key, began).await
         };
-        let file = self.when_uploaded(asker.name(), wait, look).await?;
-        charge(memory_for(file.held_bytes)).await?;
+        let file = paid_for(|| self.when_uploaded(asker.name(), wait, &look)).await?;
         // It may have waited for an upload, another server, a thumbnail or memory.
         if began.elapsed() >= PAUSES[0] {
             asker.confirm(ctx).await?;
@@ -238,6 +237,26 @@ impl Media {
     }
 }
 
+/// Charges the request for the file that `open` gives. If that must wait, the file is let go and opened again,
+/// since nothing bounds how many wait.
+async fn paid_for<Open: Future<Output = Result<File>>>(open: impl Fn() -> Open) -> Result<File> {
+    let mut paid = 0;
+    loop {
+        let file = open().await?;
+        let due = memory_for(file.held_bytes).saturating_sub(paid);
+        if due == 0 {
+            return Ok(file);
+        }
+        let mut charging = pin!(charge(due));
+        if let Some(outcome) = poll_immediate(&mut charging).await {
+            return outcome.map(|()| file);
+        }
+        drop(file);
+        charging.await?;
+        paid += due;
+    }
+}
+
 pub fn no_such_file() -> Error {
     Error::not_found("There is no such file")
 }
@@ -248,7 +267,7 @@ async fn require_shown(ctx: &Ctx, key: &FileKey) -> Result<()> {
 
 pub async fn is_taken_down(ctx: &Ctx, key: FileKey) -> Result<bool> {
     let (cluster, log) = (&ctx.cluster, ctx.feed.fresh().await?);
-    let mut read = std::pin::pin!(cluster.read_each(&log, vec![key.clone()], ReadMarks));
+    let mut read = pin!(cluster.read_each(&log, vec![key.clone()], ReadMarks));
     let marks = match cluster.unless_down(cluster.partition_of(key.as_ref()), &mut read).await {
         Some(marks) => marks?,
         None => {

@@ -11,6 +11,9 @@ use tokio::time::{Instant, timeout_at};
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const LONGEST_TIME: Duration = Duration::from_secs(600);
+/// Moving more would hold up the thread, so room is then made for the whole file. Its pages cost nothing until
+/// they are written, but each may be of 2 MiB.
+const MOVED_BYTES: usize = 4 << 20;
 
 /// A sender is charged for bytes as they arrive, so a slow one holds only what it has sent.
 pub async fn read<'a>(
@@ -30,17 +33,14 @@ pub async fn read<'a>(
         let frame = frame.map_err(|_| Error::refused(400, "M_UNKNOWN", "The file is cut short"))?;
         if let Some(data) = frame.data_ref() {
             share.raise_to(bytes.len() + data.len()).await?;
-            // Pages cost nothing until written, and moving a large file would hold up the thread.
-            bytes.reserve((data.len() as u64 + body.size_hint().lower()).min(most_bytes) as usize);
+            if bytes.len() >= MOVED_BYTES {
+                bytes.reserve(
+                    (data.len() as u64 + body.size_hint().lower()).min(most_bytes) as usize
+                );
+            }
             bytes.extend_from_slice(data);
         }
     }
     bytes.shrink_to_fit();
     Ok((bytes.into(), share))
-}
-
-/// Closing on unread bytes would reset the connection before the client read our answer.
-pub async fn discard(mut body: axum::body::Body) {
-    let all = async { while let Some(Ok(_)) = body.frame().await {} };
-    _ = tokio::time::timeout(LONGEST_PAUSE, all).await;
 }

@@ -273,9 +273,18 @@ impl MediaStore {
 
     /// One that is damaged counts as absent, so that it is made again.
     pub async fn thumbnail(&self, id: &MediaId, size: Size) -> Result<Option<File>> {
-        let Stored::File(file) = self.get(path(id, Some(size))).await? else { return Ok(None) };
-        let pieces: Result<Vec<_>> = file.pieces.try_collect().await;
-        Ok(pieces.ok().map(|pieces| File::whole(file.label, pieces.concat().into())))
+        let path = path(id, Some(size));
+        let mut stored = self.get(path.clone()).await?;
+        // Only the last piece shows damage, and none is kept until then.
+        if let Stored::File(file) = &mut stored
+            && (file.held_bytes as u64) < file.length
+        {
+            if file.pieces.by_ref().try_for_each(|_| std::future::ready(Ok(()))).await.is_err() {
+                return Ok(None);
+            }
+            stored = self.get(path).await?;
+        }
+        Ok(if let Stored::File(file) = stored { Some(file) } else { None })
     }
 
     async fn get(&self, path: Path) -> Result<Stored> {

@@ -72,7 +72,7 @@ pub fn route(ctx: Ctx, media: &'static Media) -> Router {
             // The spec does not repeat the address after the second step, but mautrix reads it.
             Ok(id) => Json(json!({ "content_uri": address(&ctx, &id) })).into_response(),
             Err(error) => {
-                tokio::spawn(intake::discard(mem::take(&mut body)));
+                halyard_http::discard_body(mem::take(&mut body));
                 refuse(error, arrived).await.into_response()
             }
         }

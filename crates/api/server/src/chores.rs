@@ -172,7 +172,7 @@ impl Connection {
     async fn send(
         &mut self,
         pieces: &[&[u8]],
-        unshared_bytes: impl FnOnce() -> usize,
+        unshared_bytes: impl Fn() -> usize,
         closes: bool,
     ) -> io::Result<bool> {
         // What was answered in the connection's row has not named its user.

@@ -11,13 +11,17 @@ use halyard_budget::Principal;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-/// A response that is taken within this time counts for nothing, so slow readers cannot keep
+/// A response that is taken within this time counts against nobody else's, so slow readers cannot keep
 /// others out.
 const GRACE: Duration = Duration::from_secs(5);
+/// The budget for answers covers a response meanwhile, but for its first bytes. A reader may hold so many of those.
+const FIRST_BYTES: usize = 256 << 10;
+const MOST_FIRST_BYTES: usize = 128 << 20;
 
 pub struct SlowReaders {
     most_bytes: usize,
     held: Mutex<Held>,
+    in_grace: Mutex<Held>,
 }
 
 #[derive(Default)]
@@ -78,14 +82,18 @@ impl Drop for Holding<'_> {
 
 impl SlowReaders {
     pub fn new(most_bytes: u32) -> Self {
-        Self { most_bytes: most_bytes as usize, held: Mutex::default() }
+        Self { most_bytes: most_bytes as usize, held: Mutex::default(), in_grace: Mutex::default() }
     }
 
     /// Runs beside the sending of a response, and ends only if there is no room to wait for its
     /// reader. One response always fits. It stops counting as an answer that is being built.
-    pub async fn overflow(&self, bytes: impl FnOnce() -> usize) -> io::Error {
-        tokio::time::sleep(GRACE).await;
+    pub async fn overflow(&self, bytes: impl Fn() -> usize) -> io::Error {
         let reader = halyard_budget::principal().unwrap_or_else(|| Principal::named("anyone"));
+        let Some(first) = self.hold_first(reader, bytes().min(FIRST_BYTES)) else {
+            return io::Error::other("the client has too many responses to read");
+        };
+        tokio::time::sleep(GRACE).await;
+        drop(first);
         let bytes = bytes().min(self.most_bytes);
         halyard_budget::release();
         if bytes == 0 {
@@ -96,6 +104,12 @@ impl SlowReaders {
         _ = cut.await;
         io::Error::other("too many clients are slow to read")
     }
+
+    fn hold_first(&self, reader: Principal, bytes: usize) -> Option<Holding<'_>> {
+        let mut held = self.in_grace.lock();
+        let fits = held.readers.get(&reader).map_or(0, |own| own.bytes) + bytes <= MOST_FIRST_BYTES;
+        fits.then(|| Holding(&self.in_grace, reader, held.add(reader, bytes, usize::MAX).0))
+    }
 }
 
 /// Pieces that responses share are not counted.
@@ -105,6 +119,7 @@ pub fn unshared(pieces: &[Bytes]) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use tokio::time::timeout;
 
     use super::*;
@@ -134,6 +149,18 @@ mod tests {
         drop((eves, anns));
         let held = readers.held.lock();
         assert_eq!((held.bytes, held.readers.len()), (0, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_cannot_pile_up_small_responses_within_their_grace() {
+        let readers = SlowReaders::new(u32::MAX);
+        let eves = || Box::pin(response(&readers, "eve", FIRST_BYTES));
+        let mut held = Vec::from_iter((0..MOST_FIRST_BYTES / FIRST_BYTES).map(|_| eves()));
+        assert!(held.iter_mut().all(|it| it.now_or_never().is_none()));
+        assert!(eves().now_or_never().is_some());
+        assert!(response(&readers, "ann", FIRST_BYTES).now_or_never().is_none());
+        held.pop();
+        assert!(eves().now_or_never().is_none());
     }
 
     #[tokio::test(start_paused = true)]
