@@ -12,7 +12,7 @@ Found by the model-run tests of containment and of [the last fixes](what-still-n
 
 ## What is left
 - A bridge still waits for a dead partition that has a commit after its last transaction, if its worker stops within seconds of that death, or for the one that points to its home. It may be owed something from there.
-  `tests/known_issues/containment/bridge_needs_the_partition_of_its_number.py` shows the second.
+  `tests/known_issues/fixed/containment/bridge_needs_the_partition_of_its_number.py` shows the second.
 - An absence ends with a restore, or a forcing that shows a loss. None is made for a leave before the finalize or in a large merge. Only a sweep over all members could make them, at three commits for
   each user and partition, just when a cluster has least to spare. We did not build it.
 - After a restore or a forcing, nobody has a partition's roster until one copy has answered. A roster in the backup would have to be of exactly its position, since a later count of a spool would let mail pass.

@@ -24,7 +24,7 @@ mod heard;
 mod typing;
 mod upkeep;
 
-use std::{collections::BTreeMap, convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, time::Duration};
 
 use futures::FutureExt;
 use halyard_cluster::stamped;
@@ -33,8 +33,8 @@ use halyard_peers::Clearance;
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
-        BeginTransaction, BeginTransactionAt, BridgeNo, Home, Queued, REGISTRY, ReadTransaction,
-        ReadTransactionAt, Registration, Transaction,
+        BeginTransaction, BeginTransactionAt, BridgeNo, FindTransactionAt, Home, Queued, REGISTRY,
+        ReadTransaction, ReadTransactionAt, Registration, Transaction,
     },
     tasks::{Slot, TaskId},
 };
@@ -119,13 +119,8 @@ impl Bridges {
             refused,
             departures,
         };
-        let owner = number.owner();
-        let mut stored = self.cluster.read(&courier.log(), ReadTransaction { owner }).await?;
+        let stored = courier.read_stored().await?;
         let home = stored.as_ref().and_then(|it| it.value.home.get().cloned());
-        if let Some(home) = home.clone() {
-            stored =
-                self.cluster.read(&courier.log(), ReadTransactionAt { home }).await?.or(stored);
-        }
         let briefing = stored.as_ref().and_then(|it| it.value.briefing.into_inner());
         courier.heard.send_modify(|heard| (heard.briefing, heard.home) = (briefing, home));
         let Err(error) = tokio::try_join!(
@@ -184,6 +179,32 @@ impl Courier<'_> {
 
     async fn until(&self, is_so: impl FnMut(&Heard) -> bool) {
         drop(self.heard.subscribe().wait_for(is_so).await);
+    }
+
+    /// The bridge's number says where its transactions are. If that partition is down, they are looked for.
+    async fn read_stored(&self) -> Result<Option<At<Transaction>>> {
+        let (cluster, log, owner) = (&self.bridges.cluster, self.log(), self.number.owner());
+        let partition = log.map.partition_of(&owner);
+        let mut by_number = pin!(cluster.read(&log, ReadTransaction { owner }));
+        let first = match cluster.unless_down(partition, &mut by_number).await {
+            Some(first) => first?,
+            None => {
+                let find =
+                    FindTransactionAt { account: self.bridge.sender.clone(), bridge: self.number };
+                // Another epoch may have given that number to another bridge.
+                if log.map.format() >= FindTransactionAt::SINCE
+                    && let Some(found) = cluster.read(&log, find).await?
+                    && found.value.epoch == log.epoch
+                {
+                    return Ok(Some(found));
+                }
+                by_number.await?
+            }
+        };
+        let Some(home) = first.as_ref().and_then(|it| it.value.home.get().cloned()) else {
+            return Ok(first);
+        };
+        Ok(cluster.read(&self.log(), ReadTransactionAt { home }).await?.or(first))
     }
 
     async fn keep_delivering(&self, stored: Option<At<Transaction>>) -> Result<Infallible> {
@@ -277,6 +298,7 @@ impl Courier<'_> {
             home: Added::new(home.clone().unwrap_or_else(first_home)),
             marks: Added::new(self.heard.borrow().marks(names)),
             briefing: briefing.map(Added::new).unwrap_or_default(),
+            bridge: Added::if_allowed(log.map.format(), self.number),
         };
         let (owner, bridge) = (self.number.owner(), self.number);
         let begin = BeginTransaction { owner, bridge, follows, next: value.clone() };

@@ -356,6 +356,8 @@ pub struct Transaction {
     pub marks: Added<Marks, 6>,
     /// Where the following ones are stored.
     pub home: Added<Home, 6>,
+    /// Lets it be [found](FindTransactionAt) without the partition of that number.
+    pub bridge: Added<BridgeNo, 8>,
 }
 
 /// With the bridge's own user, so that the bridge needs no majority of an unrelated partition.
@@ -497,6 +499,18 @@ pub struct ReadTransactionAt {
     pub home: Home,
 }
 request!(Query ReadTransactionAt by home -> Option<At<Transaction>>);
+
+/// The last that was stored with this account and names this bridge.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindTransactionAt {
+    pub account: OwnedUserId,
+    pub bridge: BridgeNo,
+}
+request!(Query FindTransactionAt by account -> Option<At<Transaction>>);
+
+impl FindTransactionAt {
+    pub const SINCE: halyard_model::Format = halyard_model::Format(8);
+}
 
 /// The hash under which a bridge acts as that user and device. Refused if it cannot.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -9,8 +9,9 @@ use halyard_protocol::{
     accounts::AcknowledgeToDevice,
     bridges::{
         BeginTransaction, BeginTransactionAt, BridgeNo, DeleteTakenMail, DropItems, FindNeedless,
-        FindQueuedUpTo, Item, ItemName, Needless, Queued, ReadBridgeQueue, ReadNamedItems,
-        ReadNamedQueue, ReadTransaction, ReadTransactionAt, Transaction, TrimBridgeQueue,
+        FindQueuedUpTo, FindTransactionAt, Item, ItemName, Needless, Queued, ReadBridgeQueue,
+        ReadNamedItems, ReadNamedQueue, ReadTransaction, ReadTransactionAt, Transaction,
+        TrimBridgeQueue,
     },
 };
 use ruma::{OwnedDeviceId, OwnedUserId};
@@ -83,6 +84,12 @@ pub fn register(builder: &mut Builder) {
         })
         .quick_query(|view, ReadTransactionAt { home }| {
             current(view, AT_HOME.stamped(view, (&home.account, home.after)))
+        })
+        .query(|view, FindTransactionAt { account, bridge }| {
+            let own = AT_HOME
+                .scan(view, (&account,))
+                .filter(|row| row.value.bridge.get() == Some(&bridge));
+            current(view, own.max_by_key(|row| row.commit).map(|row| (row.commit, row.value)))
         });
 }
 
