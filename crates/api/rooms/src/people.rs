@@ -7,8 +7,12 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{join_all, join3, try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, join3, try_join_all},
+};
 use halyard_answer::may_be_named;
+use halyard_cluster::unless;
 use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Error, Event, Membership};
 use halyard_protocol::{
@@ -52,13 +56,22 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
         .await
         .map_err(|_| halyard_budget::overloaded())?;
     let limit = u32::try_from(body.limit).unwrap_or(MOST_RESULTS).min(MOST_RESULTS);
-    let mut rooms = ctx.worker.rooms_of(&user).await?;
+    // It must not keep its place for as long as a partition is down.
+    let mut limited = false;
+    let is_up = |partition: &_| {
+        let is_down = ctx.cluster.is_down(*partition);
+        limited |= is_down;
+        !is_down
+    };
+    let mut rooms = match unless(|| ctx.cluster.is_any_down(), ctx.worker.rooms_of(&user)).await {
+        Some(all) => all?,
+        None => ctx.worker.rooms_on(&user, is_up).await?,
+    };
     rooms.retain(|room| room.membership() == Some(Membership::Join));
     rooms.sort_by_key(|room| room.latest.value.joined);
 
     let frontier = ctx.feed.current();
     let (mut by_partition, mut left) = (BTreeMap::<_, Vec<_>>::new(), MOST_MEMBERS_SEARCHED);
-    let mut limited = false;
     for room in rooms {
         let most = room.latest.value.joined.min(left);
         limited |= most < room.latest.value.joined;
@@ -70,7 +83,10 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
     }
     let searches = by_partition.into_iter().map(|(partition, rooms)| {
         let query = SearchMembers { rooms, term: term.clone(), limit: limit + 1 };
-        ctx.cluster.read_partition(&frontier, partition, query)
+        let search = ctx
+            .cluster
+            .unless_down(partition, ctx.cluster.read_partition(&frontier, partition, query));
+        search.map(Option::transpose)
     });
     let patience = |partition| match frontier.map.has_live_majority(partition) {
         true => PATIENCE,
@@ -101,7 +117,11 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
             listed.map(|(user, profile)| (user.clone(), (true, with_profile(user, profile)))),
         );
     }
-    found.extend(known?.concat().iter().map(|join| (join.sender.clone(), (false, person(join)))));
+    let known = known?;
+    limited |= known.iter().any(Option::is_none);
+    found.extend(
+        known.iter().flatten().flatten().map(|join| (join.sender.clone(), (false, person(join)))),
+    );
 
     found.retain(|user, _| may_be_named(user, &ctx.server_name));
     let mut results: Vec<_> = found.into_values().collect();

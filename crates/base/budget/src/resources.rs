@@ -15,6 +15,8 @@ use crate::{
 };
 
 const BODIES_BYTES: usize = 512 << 20;
+/// One partition's writes get a quarter.
+const STRANDED_BYTES: usize = BODIES_BYTES / 2;
 const REPLIES_BYTES: u32 = 512 << 20;
 const REPLIES_PATIENCE: Duration = Duration::from_secs(8);
 
@@ -29,6 +31,7 @@ pub(crate) struct Shared {
     pub allotments: Allotments,
     pub answers: Answers,
     bodies: Places,
+    stranded: Places,
     replies: Budget,
     dice: Mutex<StdRng>,
 }
@@ -49,6 +52,7 @@ impl Resources {
             allotments: Allotments::default(),
             answers: Answers::default(),
             bodies: Places::new(BODIES_BYTES),
+            stranded: Places::new(STRANDED_BYTES),
             replies: Budget::new(REPLIES_BYTES, REPLIES_PATIENCE),
             dice: Mutex::new(dice),
         })))
@@ -62,6 +66,11 @@ impl Resources {
     /// The bytes that request bodies take.
     pub fn bodies(self) -> &'static Places {
         &self.0.bodies
+    }
+
+    /// The bytes of large writes that wait for partitions which are down. Their bodies wait with them.
+    pub fn stranded(self) -> &'static Places {
+        &self.0.stranded
     }
 
     /// The bytes of large replies to other nodes. Each caller has a budget of its own, but a store has many callers.

@@ -182,6 +182,7 @@ impl Cluster {
         let owning = || self.0.links.map.borrow().partition_of(command.owner());
         let claim = command.claim(halyard_budget::class());
         self.0.throttle.check(owning(), claim).inspect_err(|_| halyard_budget::return_room())?;
+        let _room = self.room_to_wait(owning(), command)?.map(Box::new);
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let sender = &Sender::new(payer(), voucher);

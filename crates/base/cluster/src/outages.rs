@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use halyard_model::PartitionId;
+use halyard_budget::{Holding, Principal, memory_for};
+use halyard_model::{Error, PartitionId, Result};
+use serde::Serialize;
 use tokio::time::sleep;
 
 use crate::Cluster;
@@ -13,8 +15,25 @@ use crate::Cluster;
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// For a group whose nodes are alive. The map takes about as long to give up on a node.
 const DOWN_AFTER: Duration = Duration::from_secs(5);
+/// A smaller write's body is free.
+const LARGE_WRITE_BYTES: usize = 32 << 10;
 
 impl Cluster {
+    /// Refuses a large write to a partition that is down, if many wait for that already.
+    pub(crate) fn room_to_wait(
+        &self,
+        partition: PartitionId,
+        command: &impl Serialize,
+    ) -> Result<Option<Holding>> {
+        let size = || postcard::experimental::serialized_size(command).unwrap_or_default();
+        let Some(bytes @ LARGE_WRITE_BYTES..) = self.is_down(partition).then(size) else {
+            return Ok(None);
+        };
+        let stranded = self.network().resources().stranded();
+        let room = stranded.take(Principal::named(partition), memory_for(bytes));
+        room.map(Some).map_err(|_| Error::unavailable("the partition is down"))
+    }
+
     pub fn partition_of(&self, owner: &str) -> PartitionId {
         self.links().map.borrow().partition_of(owner)
     }
