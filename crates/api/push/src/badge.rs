@@ -59,10 +59,14 @@ impl Share {
             None => {
                 let _place = shared.place_to_read(room.as_str()).await;
                 let query = CountBadge { room: room.into(), user: reader.user().into(), rules };
-                Box::pin(shared.ctx.cluster.read(&shared.ctx.feed.current(), query)).await?
+                let badge =
+                    Box::pin(shared.ctx.cluster.read(&shared.ctx.feed.current(), query)).await?;
+                // Only this count is later than `calls_before`, and so can vouch for it.
+                self.no_calls_before =
+                    calls_before.filter(|_| badge.missed_calls == 0).unwrap_or(0);
+                badge
             }
         };
-        self.no_calls_before = calls_before.filter(|_| self.counted.missed_calls == 0).unwrap_or(0);
         self.is_current = true;
         Ok(())
     }
