@@ -68,6 +68,12 @@ impl<'a> Claims<'a> {
         self.all.iter().filter_map(|claim| claim.base).min()
     }
 
+    /// The same for its receipts.
+    pub(super) fn receipts_held(&self) -> Option<Position> {
+        let wanting = self.all.iter().filter(|claim| claim.wants.extensions.receipts);
+        wanting.filter_map(|claim| claim.base).min()
+    }
+
     /// The newest, also for a dormant list.
     pub(super) fn last_held(&self) -> Option<Position> {
         self.all.iter().map(|claim| claim.base).fold(self.dormant, Option::max)

@@ -239,7 +239,7 @@ impl Occasion<'_> {
         mut all: Vec<Receipt>,
     ) -> Result<Vec<Receipt>> {
         let last = self.question;
-        let stayed = claims.held().filter(|at| last.viewer(room).has_stayed_since(*at));
+        let stayed = claims.receipts_held().filter(|at| last.viewer(room).has_stayed_since(*at));
         let changed = match stayed.unwrap_or(self.began) {
             after if after < last.upto => room.receipts(after, last.upto).await?,
             _ => Vec::new(),

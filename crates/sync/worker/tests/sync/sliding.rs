@@ -185,6 +185,25 @@ async fn a_room_that_was_left_returns_with_the_receipts_that_moved_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_room_that_a_list_held_without_receipts_is_opened_with_those_that_moved() {
+    let ((world, mut ann), mut closed) = (with_rooms(1), room_list(0));
+    let worker = world.worker();
+    closed["extensions"]["receipts"] = json!({"enabled": true, "lists": [], "rooms": ["*"]});
+    let mut open = closed.clone();
+    open["room_subscriptions"] = json!({room("0"): {"timeline_limit": 5, "required_state": []}});
+    ann.sync(&worker, &open).await;
+    ann.sync(&worker, &closed).await;
+    let (user, event) = (user("bob"), "$old".try_into().unwrap());
+    let receipt = Receipt { user, event, private: false, thread: None, ts: 1 };
+    world.commit("0", Change::default(), |commit| commit.receipts.push(receipt));
+    world.send("0", [message("bob", "later")]);
+    ann.sync(&worker, &closed).await;
+    let response = ann.sync(&worker, &open).await;
+    let receipts = &response["extensions"]["receipts"]["rooms"][room("0").as_str()];
+    assert_eq!(receipts["content"], json!({"$old": {"m.read": {"@bob:here": {"ts": 1}}}}));
+}
+
+#[tokio::test(start_paused = true)]
 async fn key_changes_are_told_between_two_pos() {
     let (world, mut ann) = with_rooms(1);
     let (worker, body) = (world.worker(), encryption_only(&Value::Null));
