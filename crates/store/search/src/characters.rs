@@ -13,7 +13,11 @@ use unicode_normalization::{
 
 /// After a sign, it asks for its picture.
 const AS_EMOJI: char = '\u{FE0F}';
-const ZERO_WIDTH_SPACE: char = '\u{200B}';
+pub const ZERO_WIDTH_SPACE: char = '\u{200B}';
+/// After `#`, `*` or a digit, it makes an emoji of that.
+pub const KEYCAP: char = '\u{20E3}';
+/// A raised digit after no more letters than this is a power, as in `km²`, and otherwise marks a note.
+const LONGEST_UNIT: usize = 2;
 /// A character that stands for more, such as a whole blessing, is a token as it is.
 const LONGEST_EXPANSION: usize = 7;
 
@@ -52,6 +56,15 @@ fn expansion_of(character: char) -> (usize, bool) {
     (length, is_latin)
 }
 
+/// Whether it is a fraction or a note's mark, and so no part of the word that `before` ends with.
+fn is_number_apart(character: char, before: &str) -> bool {
+    let letters = || before.chars().rev().take_while(|it| it.is_alphabetic());
+    match character {
+        '¹' | '²' | '³' | '⁰' | '⁴'..='⁹' => letters().nth(LONGEST_UNIT).is_some(),
+        _ => character.is_numeric() && expansion_of(character).0 > 1 && !character.is_alphabetic(),
+    }
+}
+
 /// With full-width letters, half-width kana and ligatures in their usual forms, and without what is not seen, such as
 /// soft hyphens. No sign becomes part of the word beside it.
 pub fn normalized(text: &str) -> Cow<'_, str> {
@@ -76,6 +89,8 @@ pub fn normalized(text: &str) -> Cow<'_, str> {
             whole.extend(pending.drain(..).nfkc().chain([character]));
         } else if is_latin && !character.is_alphanumeric() {
             pending.extend([' ', character, ' ']);
+        } else if is_number_apart(character, &pending) {
+            pending.extend([' ', character]);
         } else if character == ZERO_WIDTH_SPACE || !DefaultIgnorableCodePoint::for_char(character) {
             pending.push(character);
         }

@@ -242,7 +242,7 @@ fn however_far_the_index_has_come_a_search_finds_what_the_timeline_shows() {
 #[test]
 fn words_match_in_any_form_and_unspaced_scripts_by_any_part() {
     let mut scene = Scene::new();
-    let cases: [(&str, &[&str], &[&str]); 17] = [
+    let cases: [(&str, &[&str], &[&str]); 20] = [
         (
             "We deployed the Café's menu",
             &["DEPLOY", "deploying", "cafe", "menu we"],
@@ -279,6 +279,9 @@ fn words_match_in_any_form_and_unspaced_scripts_by_any_part() {
             &["widgettm"],
         ),
         ("Silben\u{AD}trennung 葛\u{E0100}城", &["silbentrennung", "葛城"], &["silben"]),
+        ("สวัสดี\u{200B}ครับ", &["สวัสดีครับ", "ครับ"], &[]),
+        ("the footnote¹ has 5½ km² of CO₂", &["footnote", "5", "km2", "co2"], &["footnote1", "51"]),
+        ("press #️⃣ or 1️⃣", &["#️⃣", "1️⃣"], &["*️⃣"]),
         ("one pizza of 12\"", &["12\" pizza one"], &["\"pizza one\""]),
     ];
     let said = cases.map(|(body, ..)| scene.send(message(body)));

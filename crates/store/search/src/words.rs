@@ -15,7 +15,7 @@ use unicode_normalization::{
     char::{canonical_combining_class, is_combining_mark},
 };
 
-use crate::characters::{is_half_a_flag, normalized, stands_alone};
+use crate::characters::{KEYCAP, ZERO_WIDTH_SPACE, is_half_a_flag, normalized, stands_alone};
 
 /// Longer words are compared by this many of their first characters.
 const LONGEST_WORD: usize = 64;
@@ -28,12 +28,15 @@ pub fn tokens(text: &str) -> Vec<Token> {
     let mut characters = text.char_indices().peekable();
     while let Some((from, first)) = characters.next() {
         let mut to = from + first.len_utf8();
-        let compared = if stands_alone(first) {
+        let keycap = characters.next_if(|it| matches!(first, '#' | '*') && it.1 == KEYCAP);
+        to += keycap.map_or(0, |it| it.1.len_utf8());
+        let compared = if keycap.is_some() || stands_alone(first) {
             if is_half_a_flag(first) {
                 to += characters.next_if(|it| is_half_a_flag(it.1)).map_or(0, |it| it.1.len_utf8());
             }
             // No phrase runs over the end of a sentence.
-            position += usize::from(end_of_lone.replace(to).is_some_and(|end| end < from));
+            let is_gap = |end| text[end..from].chars().any(|it| it != ZERO_WIDTH_SPACE);
+            position += usize::from(end_of_lone.replace(to).is_some_and(is_gap));
             text[from..to].to_owned()
         } else if first.is_alphanumeric() {
             let goes_on = |(_, next): &(usize, char)| {
