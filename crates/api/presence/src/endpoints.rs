@@ -32,8 +32,14 @@ async fn get(
     };
     let (asker, user) = (&request.user, &request.body.user_id);
     let (own, theirs) = tokio::try_join!(keeper.circle(asker), keeper.circle(user))?;
+    let is_partial = own.is_partial || theirs.is_partial;
     let own = FxHashSet::from_iter(own.rooms.iter().map(|(room, _)| room));
     if asker != user && !theirs.rooms.iter().any(|(room, _)| own.contains(room)) {
+        if is_partial {
+            return Err(
+                Error::unavailable("a partition that is down may have a shared room").into()
+            );
+        }
         return Err(Error::forbidden(
             "You see only the presence of those who share a room with you",
         )

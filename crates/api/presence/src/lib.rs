@@ -79,7 +79,7 @@ impl Keeper {
     }
 
     async fn circle(&self, user: &UserId) -> Result<Circle> {
-        self.ctx.worker.circle(user, self.ctx.is_local(user), false).await
+        self.ctx.worker.circle(user, self.ctx.is_local(user)).await
     }
 
     fn review(&self, local: &Arc<Local>, circle: Option<&Circle>) {

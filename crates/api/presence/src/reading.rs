@@ -22,7 +22,7 @@ const READS_AT_ONCE: usize = 1024;
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A first sync may be waiting for them.
 const MESSAGES_SOUGHT_EVERY: Duration = Duration::from_millis(50);
-const MESSAGE_RETRIED_AFTER: Duration = Duration::from_secs(3);
+const MESSAGE_RETRIED_AFTER: Duration = Duration::from_secs(1);
 
 /// What `take` gives. Whenever that is nothing, it is asked again after a pause.
 fn taken<T>(pause: Duration, take: impl Fn() -> Vec<T>) -> impl futures::Stream<Item = T> {
@@ -37,8 +37,7 @@ fn taken<T>(pause: Duration, take: impl Fn() -> Vec<T>) -> impl futures::Stream<
 
 impl Keeper {
     async fn read_circle(&self, user: &UserId) -> Option<Circle> {
-        let read = self.ctx.worker.circle(user, self.ctx.is_local(user), true);
-        timeout(PATIENCE, read).await.ok()?.ok()
+        timeout(PATIENCE, self.circle(user)).await.ok()?.ok()
     }
 
     /// Each user is in `unread` once at most.
@@ -81,6 +80,10 @@ impl Keeper {
         let log = self.ctx.feed.current();
         let row = timeout(PATIENCE, self.ctx.worker.status_message(&log, &doubt.member.user)).await;
         let row = row.map_err(|_| Error::unavailable("the account's partition is slow"))??;
+        // The store may be ahead of this worker, which must first know who had left when the message was written.
+        if matches!(row, Some(Some(_))) {
+            self.ctx.worker.pass_fence().await?;
+        }
         self.presence.learn_message(doubt, row.as_ref().map(Option::as_deref));
         Ok(())
     }

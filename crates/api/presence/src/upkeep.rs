@@ -46,6 +46,7 @@ impl Keeper {
         let (mut records, marker) = (self.ctx.feed.subscribe(), Hint::of(PRESENCE_MESSAGE));
         let mut last = records.frontier().clone();
         loop {
+            self.presence.note_position(last.position);
             sleep(TICK).await;
             let [mut movers, mut rooms, mut writers] = <[FxHashSet<Hint>; 3]>::default();
             let (is_whole, log) = match records.next().await {

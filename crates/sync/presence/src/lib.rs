@@ -63,7 +63,7 @@ pub use crate::{
     reviewing::{Announcement, Circle},
     rolls::{Outline, OwnRoom, Reading, Shelf},
     tree::{neighbours, parents},
-    viewing::{Showing, Sight, Told, Viewer, offline},
+    viewing::{Moment, Showing, Sight, Told, Viewer, offline},
 };
 
 /// From this format on, no worker needs the table to list users' rooms.
@@ -95,6 +95,8 @@ pub struct Presence {
     stamp: AtomicU64,
     complete: AtomicU64,
     forgotten_upto: AtomicU64,
+    /// The position up to which each change of a message has been doubted.
+    doubted_upto: AtomicU64,
     locals: Mutex<FxHashMap<OwnedUserId, Arc<Local>>>,
     /// Those whose devices or entry have changed since the last tick. Locked last.
     stirred: Mutex<Vec<Arc<Local>>>,
@@ -121,6 +123,7 @@ impl Presence {
             stamp: AtomicU64::new(0),
             complete: AtomicU64::new(0),
             forgotten_upto: AtomicU64::new(0),
+            doubted_upto: AtomicU64::new(0),
             locals: Mutex::default(),
             stirred: Mutex::default(),
             alarmed: Mutex::default(),

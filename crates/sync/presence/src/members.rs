@@ -11,7 +11,7 @@ use std::{
     },
 };
 
-use halyard_model::Hint;
+use halyard_model::{Hint, Position};
 use parking_lot::Mutex;
 use ruma::{OwnedUserId, UserId};
 use rustc_hash::FxHashMap;
@@ -37,6 +37,9 @@ struct Inner {
     /// With when its read began.
     message: Option<(Micros, Option<Arc<str>>)>,
     is_queued: bool,
+    /// How often it has been doubted, and how many of those doubts a read has settled.
+    doubts: u32,
+    settled: u32,
     /// No read has ended yet, well or badly.
     is_untried: bool,
 }
@@ -52,6 +55,11 @@ impl Member {
 
     pub(crate) fn is_untried(&self) -> bool {
         self.inner.lock().is_untried
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        let inner = self.inner.lock();
+        inner.settled < inner.doubts
     }
 
     pub(crate) fn status(&self, table: &Table) -> Status {
@@ -106,6 +114,7 @@ impl Members {
 
     pub fn doubt(&self, member: &Arc<Member>) {
         let mut inner = member.inner.lock();
+        inner.doubts += u32::from(member.is_local);
         if member.is_local && !std::mem::replace(&mut inner.is_queued, true) {
             // A change must not wait for the first reads of a worker that has just started.
             match inner.message {
@@ -127,6 +136,14 @@ impl Members {
 pub struct Doubt {
     pub member: Arc<Member>,
     began: Micros,
+    settles: u32,
+}
+
+impl Doubt {
+    fn new(member: Arc<Member>, began: Micros) -> Self {
+        let settles = member.inner.lock().doubts;
+        Self { member, began, settles }
+    }
 }
 
 impl Presence {
@@ -135,6 +152,11 @@ impl Presence {
         let members = &self.table.read().members;
         let alike = users.into_iter().filter_map(|hint| members.by_hint.get(hint));
         alike.flatten().for_each(|member| members.doubt(member));
+    }
+
+    /// All changes of messages and all gaps up to there have been noted.
+    pub fn note_position(&self, position: Position) {
+        self.doubted_upto.store(position.0, SeqCst);
     }
 
     pub(crate) fn doubt_all_messages(&self) {
@@ -148,7 +170,7 @@ impl Presence {
         let next = std::iter::from_fn(|| members.doubted.lock().pop_front());
         let begin = |member: Arc<Member>| {
             member.inner.lock().is_queued = false;
-            Doubt { member, began }
+            Doubt::new(member, began)
         };
         next.filter_map(|it| it.upgrade()).take(most).map(begin).collect()
     }
@@ -156,16 +178,17 @@ impl Presence {
     /// For a caller who would rather not wait for its turn.
     pub fn doubt_of(&self, user: &UserId) -> Option<Doubt> {
         let member = self.table.read().members.get(Hint::of(user.as_str()), user)?.clone();
-        Some(Doubt { member, began: self.clock.now() })
+        Some(Doubt::new(member, self.clock.now()))
     }
 
     /// `row` is `None` if the account has never had a message, and else holds the one that it has now.
-    pub fn learn_message(&self, &Doubt { ref member, began }: &Doubt, row: Option<Option<&str>>) {
+    pub fn learn_message(&self, doubt: &Doubt, row: Option<Option<&str>>) {
+        let &Doubt { ref member, began, settles } = doubt;
         let message = Status::message(row.flatten());
         let learn = || {
             let mut inner = member.inner.lock();
             let is_later = inner.message.as_ref().is_none_or(|(last, _)| *last <= began);
-            inner.is_untried = false;
+            (inner.is_untried, inner.settled) = (false, inner.settled.max(settles));
             is_later.then(|| inner.message.replace((began, message.clone())))
         };
         // Most users have none, and then no answer changes.

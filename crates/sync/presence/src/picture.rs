@@ -3,7 +3,7 @@
 //! An answer compares the *picture* at its own position with that at its token's. So whoever has come or gone in
 //! between is found, whichever worker made the token and whatever has failed since.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 
 use halyard_model::Position;
 use rustc_hash::FxHashSet;
@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::{
     Local, Presence, Ticks,
+    clock::Micros,
     members::Member,
     rolls::{self, OwnRoom, Reading, Roll, Shelf},
 };
@@ -56,9 +57,43 @@ impl Picture {
         self.0.iter().filter(|it| !other.has(it)).map(|(_, roll)| &**roll)
     }
 
-    /// The rooms that have the same members in both.
+    /// Without those whom only this picture has.
     pub fn shared_with(&self, other: &Self) -> Self {
-        Self(self.0.iter().filter(|it| other.has(it)).cloned().collect())
+        let only = FxHashSet::from_iter(self.without(other).iter().map(Arc::as_ptr));
+        let is_shared = |member: &&Arc<Member>| !only.contains(&Arc::as_ptr(member));
+        let part = |whole @ (shelf, roll): &(Shelf, Arc<Roll>)| {
+            if other.has(whole) {
+                return whole.clone();
+            }
+            // No member knows of this roll, so it must always be looked through.
+            let members = roll.members.iter().filter(is_shared).cloned().collect();
+            let (newest, viewers) = (Micros::MAX.into(), Default::default());
+            (*shelf, Arc::new(Roll { members, newest, viewers }))
+        };
+        Self(self.0.iter().map(part).collect())
+    }
+
+    /// Whether each room with news after `stamp` has kept its members from `at` to `now`.
+    pub fn has_lasted(
+        &self,
+        stamp: Micros,
+        rooms: &impl OwnRooms,
+        (at, now): (Position, Position),
+    ) -> bool {
+        let with_news = self.0.iter().filter(|it| it.0 != OWN && it.1.newest.load(SeqCst) > stamp);
+        let mut unsure = FxHashSet::from_iter(with_news.map(|it| it.0));
+        if unsure.is_empty() {
+            return true;
+        }
+        for room in rooms.all() {
+            if unsure.contains(&room.shelf())
+                && room.last_move() <= at
+                && room.outline(now).is_some_and(|it| it.since <= at)
+            {
+                unsure.remove(&room.shelf());
+            }
+        }
+        unsure.is_empty()
     }
 
     /// Those whom only this picture has.

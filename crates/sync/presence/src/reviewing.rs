@@ -55,6 +55,8 @@ pub struct Review {
     is_under_way: bool,
     /// This worker has changed the user's status, and so tells of it even if it does not hold them.
     has_spoken: bool,
+    /// The status has changed since the last one began, perhaps after the user left one of the rooms that it reads.
+    is_overtaken: bool,
     /// The small rooms at the last one, and whether any may have other servers.
     circle: Option<(Box<[Hint]>, bool)>,
     /// In which period the last one was, and of which status.
@@ -68,7 +70,7 @@ impl Review {
     pub fn begin(&mut self) -> bool {
         let begins = self.is_owed && !self.is_under_way;
         if begins {
-            (self.is_owed, self.is_under_way) = (false, true);
+            (self.is_owed, self.is_under_way, self.is_overtaken) = (false, true, false);
         }
         begins
     }
@@ -86,6 +88,7 @@ impl Review {
     /// For each look at the user. `held_in` is their period, if this worker has a device that holds them.
     pub fn note_turn(&mut self, is_shown: bool, held_in: Option<u64>, workers: &Workers) {
         let is_federated = self.circle.as_ref().is_none_or(|(_, is_federated)| *is_federated);
+        self.is_overtaken |= is_shown;
         if is_shown && (is_federated || workers.need_rooms) {
             (self.is_owed, self.has_spoken) = (true, true);
         }
@@ -131,6 +134,10 @@ impl Presence {
         let last = review.last.replace((period, claim.status.clone()));
         if last.is_none_or(|(then, status)| then != period || !status.looks_like(&claim.status)) {
             review.told = Box::default();
+        }
+        if review.is_overtaken && !rooms.is_empty() {
+            review.is_owed = true;
+            return None;
         }
         let is_told = is_local && (review.has_spoken || claim.hold == Hold::By(self.worker));
         review.has_spoken &= *is_partial;

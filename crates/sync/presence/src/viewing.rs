@@ -32,7 +32,7 @@ const TRUSTED_AFTER: Micros = 30 * SECOND;
 const MOVE_PAID_AFTER: Micros = 10 * SECOND;
 /// A device that keeps changing workers gets so many whole pictures for that, and then one in each period.
 const MOVES_PAID: (u8, Micros) = (4, 300 * SECOND);
-/// A room that cannot be read holds up a device's other rooms for this long.
+/// A room or a message that cannot be read holds up a device's other presence for this long.
 const STUCK_AFTER: Micros = 5 * SECOND;
 const DAY: Micros = 86_400 * SECOND;
 
@@ -73,6 +73,8 @@ pub struct Viewing {
     pub alarm: Option<Micros>,
     /// Since when its pictures have lacked a room.
     incomplete_since: Option<Micros>,
+    /// Since when it has been bringing another worker's mark.
+    arrived_at: Option<Micros>,
     moved_at: Option<Micros>,
     /// How many moves have been paid in a row, and when the last was.
     paid: (u8, Micros),
@@ -104,7 +106,13 @@ pub struct Sight {
     /// The caller is to make these, and then to call [`Presence::end_readings`].
     pub readings: Vec<Arc<Reading>>,
     news: Option<News>,
+    /// Later changes may be for other people than those in its picture.
+    bound: Option<Moment>,
 }
+
+/// Parts the changes that a worker has had from those to come.
+#[derive(Clone, Copy)]
+pub struct Moment(Micros);
 
 struct News {
     lack: Lack,
@@ -120,6 +128,21 @@ impl Sight {
     pub fn lacks_messages(&self) -> bool {
         self.news.iter().flat_map(|news| news.picture.members()).any(|it| it.is_untried())
     }
+
+    /// For an answer that has taken a while, during which somebody may have left and then written a message. It
+    /// tells of nothing after `moment`, which must be from before its position was picked.
+    pub fn bind(&mut self, moment: Moment) {
+        self.bound = Some(moment);
+    }
+
+    /// Moves the bound on to `moment`, if the picture at `at` has lasted. `now` must be picked after `moment`.
+    pub fn renew(&mut self, moment: Moment, rooms: &impl OwnRooms, at: Position, now: Position) {
+        if let (Some(news), Some(Moment(bound))) = (&self.news, self.bound)
+            && (now == at || news.picture.has_lasted(bound, rooms, (at, now)))
+        {
+            self.bind(moment);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -131,6 +154,15 @@ pub struct Told {
 }
 
 impl Presence {
+    pub fn moment(&self) -> Moment {
+        Moment(self.stamp.load(SeqCst).max(UNKNOWN_UPTO))
+    }
+
+    /// Whether the worker that made a mark at `position` may have shown a later message than this one has.
+    fn may_lack_messages(&self, picture: &Picture, position: Position) -> bool {
+        self.doubted_upto.load(SeqCst) < position.0 || picture.members().any(|it| it.is_in_doubt())
+    }
+
     /// Pages that are continued on another day may have passed users who have been forgotten since.
     fn terms_of(&self, terms: u32, is_paging: bool) -> u32 {
         if is_paging { terms ^ (self.clock.now() / DAY) as u32 } else { terms }
@@ -183,13 +215,16 @@ impl Presence {
         let (inner, tick, now) = (&mut *local.inner.lock(), self.ticks(), self.clock.now());
         let mut viewing = inner.device(session).viewing.take().unwrap_or_default();
         if tick - tick.min(viewing.last_look) > ticks(10) {
-            viewing.incomplete_since = None;
+            (viewing.incomplete_since, viewing.arrived_at) = (None, None);
         }
         (viewing.last_look, viewing.alarm) = (tick, Some(now));
         let mut sight = Sight::default();
         if let born @ 1.. = self.born.load(SeqCst) {
             let place = viewer.mark.map(|mark| Place::read(mark, viewer.since));
             let is_stuck = viewing.incomplete_since.is_some_and(|it| it + STUCK_AFTER <= now);
+            let foreign = place.filter(|it| it.process != self.process);
+            viewing.arrived_at = foreign.and(viewing.arrived_at.or(Some(now)));
+            let fresh = foreign.filter(|_| viewing.arrived_at > now.checked_sub(STUCK_AFTER));
             let may_draw = is_stuck || !inner.is_reading;
             let view = inner.view.get_or_insert_with(|| View::new(self, local));
             let mut is_whole = true;
@@ -208,11 +243,12 @@ impl Presence {
             let former = place.map(|place| picture_at(place.position));
             if let Some(picture) = picture_at(upto)
                 && let Some(former) = former.unwrap_or_else(|| is_whole.then(|| picture.clone()))
+                && !fresh.is_some_and(|it| self.may_lack_messages(&picture, it.position))
             {
                 view.watch(self, local, upto, &picture);
                 let lack = self.lack(place, born as u32 ^ viewer.choice);
                 let news = match place.filter(|_| !is_whole) {
-                    // Only rooms that have not changed are told of, so the mark's position stays true.
+                    // Only those who are in both pictures are told of, so the mark's position stays true.
                     Some(Place { position, .. }) => News {
                         lack: Lack { debt: Debt::Lost, ..lack },
                         picture: picture.shared_with(&former).into(),
@@ -290,7 +326,7 @@ impl Presence {
         let Some(News { mut lack, picture, position, came, went }) = news else {
             return Told { mark: mark.map(|mark| carried_over(mark, since)), events };
         };
-        let (is_payday, mut is_paging) = (lack.after == 0, false);
+        let (is_payday, mut is_paging, mut has_held_back) = (lack.after == 0, false, false);
         if viewer.wants_all {
             (lack.after, lack.mostly_upto) = (lack.after.min(UNKNOWN_UPTO), 0);
         }
@@ -308,6 +344,12 @@ impl Presence {
             let went = Vec::from_iter(went.take(limit));
             news.drain(..news.len().saturating_sub(limit - went.len()));
             stamp = table.stamp;
+            if let Some(Moment(bound)) = sight.bound
+                && news.last().is_some_and(|it| it.0 > bound)
+            {
+                (stamp, has_held_back) = (bound, true);
+                news.retain(|it| it.0 <= bound);
+            }
             // What may be repeats does not count, or a device that changes workers might never get further.
             let is_repeat = |stamp: Micros| lack.after < stamp && stamp <= lack.mostly_upto;
             let mut counted = news.iter().map(|it| it.0).filter(|stamp| !is_repeat(*stamp));
@@ -323,6 +365,9 @@ impl Presence {
         }
         if let Some(viewing) = &mut inner.device(session).viewing {
             viewing.after = stamp;
+            if has_held_back {
+                viewing.due = viewing.due.max(stamp + 1);
+            }
             if is_payday && viewing.moved_at.take().is_some() {
                 let (now, (count, last)) = (self.clock.now(), viewing.paid);
                 let earlier = if last + 2 * MOVES_PAID.1 > now { count } else { 0 };

@@ -43,28 +43,24 @@ impl<B: Backend> Worker<B> {
         )?
     }
 
-    /// The same for any user, also a remote one. It reads the stores if it must. With `may_be_partial`, it does
-    /// without the rooms on partitions that are down.
-    pub async fn circle(
-        &self,
-        user: &UserId,
-        is_local: bool,
-        may_be_partial: bool,
-    ) -> Result<Circle> {
+    /// The same for any user, also a remote one. It reads the stores if it must. It does without the rooms on
+    /// partitions that are down.
+    pub async fn circle(&self, user: &UserId, is_local: bool) -> Result<Circle> {
         if let Some(circle) = self.circle_at_hand(user) {
             return Ok(circle);
         }
+        // Before the rooms, or it might have been written after the user left one of them.
+        let log = self.0.published.now().clone();
+        let row = if is_local { self.status_message(&log, user).await? } else { None };
         let mut is_partial = false;
         let is_wanted = |partition: &_| {
-            let is_left_out = may_be_partial && self.0.backend.is_down(*partition);
+            let is_left_out = self.0.backend.is_down(*partition);
             is_partial |= is_left_out;
             !is_left_out
         };
         let joined = self.rooms_on(user, is_wanted).await?.into_iter();
         let joined = joined.filter(|it| it.membership() == Some(Membership::Join));
         let rooms = joined.map(|it| (it.room, it.latest.value.joined)).collect();
-        let log = self.0.published.now().clone();
-        let row = if is_local { self.status_message(&log, user).await? } else { None };
         Ok(Circle { rooms, is_partial, message: row.flatten() })
     }
 

@@ -350,6 +350,98 @@ async fn a_room_that_cannot_be_read_holds_up_neither_other_rooms_nor_going_offli
     assert_eq!([1, 2].map(|user| world.seen(ann, user)), ["offline", "online"]);
 }
 
+/// Ann has moved to a worker that cannot read one of her rooms. Then Dan takes Cara's place in the other.
+async fn with_a_change_beside_a_lost_room() -> (World, usize) {
+    let mut world = World::new(2);
+    world.set_members("lost", [0, 4]);
+    world.set_members("sound", 0..3);
+    let [ann, ..] = [0, 1, 2, 3].map(|user| world.connect(user, 0));
+    world.play(12).await;
+    world.unreadable.insert(room("lost").into());
+    world.turn(ann, Some(1), State::Online);
+    world.play(8).await;
+    world.set_members("sound", [0, 1, 3]);
+    world.set_message(1, Some("later"));
+    world.play(5).await;
+    (world, ann)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_room_that_cannot_be_read_holds_up_nobody_who_stays_in_another_that_changes() {
+    let (world, ann) = with_a_change_beside_a_lost_room().await;
+    assert_eq!(world.message_seen(ann, 1), Some("later"));
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+async fn a_room_that_cannot_be_read_holds_up_those_who_join_or_leave_another() {
+    let (mut world, ann) = with_a_change_beside_a_lost_room().await;
+    world.play(60).await;
+    assert_eq!([2, 3].map(|user| world.seen(ann, user)), ["online", "unknown"]);
+    world.unreadable.clear();
+    world.play(5).await;
+    assert_eq!([2, 3].map(|user| world.seen(ann, user)), ["offline", "online"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_resumes_does_not_bring_back_a_replaced_message() {
+    let mut world = World::new(2);
+    world.set_members("room", 0..3);
+    let [_, bob, _] = [(0, 0), (1, 0), (2, 1)].map(|it| world.connect(it.0, it.1));
+    world.play(12).await;
+    world.set_message(0, Some("old"));
+    world.play(1).await;
+    world.nodes[1].is_up = false;
+    world.set_message(0, Some("new"));
+    world.play(3).await;
+    assert_eq!(world.message_seen(bob, 0), Some("new"));
+    world.nodes[1].is_up = true;
+    world.unreadable.insert(user(0).into());
+    world.turn(bob, Some(1), State::Online);
+    for nth in 0..ticks(30) {
+        world.poll(bob, Asking::AtOnce);
+        assert_eq!(world.message_seen(bob, 0), Some("new"), "after {nth} ticks");
+        if nth == ticks(2) {
+            world.unreadable.clear();
+        }
+        world.tick().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_answer_brings_a_later_message_only_from_a_room_that_has_kept_its_members() {
+    for stayers in [&[0, 1][..], &[0], &[1]] {
+        let mut world = World::new(1);
+        world.set_members("room", 0..2);
+        let [_, bob] = [0, 1].map(|user| world.connect(user, 0));
+        world.play(12).await;
+        let slow = world.begin_slow_answer(bob);
+        if stayers.len() < 2 {
+            world.set_members("room", stayers.iter().copied());
+        }
+        world.set_message(0, Some("later"));
+        world.play(1).await;
+        assert_eq!(world.end_slow_answer(bob, slow).contains("later"), stayers.len() == 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_is_not_announced_to_the_rooms_that_were_read_before_it_was_set() {
+    let mut world = World::new(1);
+    world.set_members("federated", [0]);
+    world.play(8).await;
+    let (presence, workers) = (world.nodes[0].presence.clone(), world.workers(0));
+    let local = presence.local(&user(0));
+    presence.set_by_hand(&local, State::Online);
+    assert_eq!(presence.tick(&workers).len(), 1);
+    presence.set_by_hand(&local, State::Unavailable);
+    presence.settle(&local, &workers);
+    let circle = Circle { rooms: vec![(room("federated"), 1)], ..Circle::default() };
+    assert!(presence.review(&local, Some(&circle), &workers, |_| true).is_none());
+    world.play(1).await;
+    assert_eq!(world.announced.len(), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_room_is_read_once_for_all_its_viewers_however_its_members_change() {
     let mut world = World::new(1);

@@ -28,6 +28,10 @@ fn sent<T: Serialize + DeserializeOwned>(message: T, bytes: &mut usize) -> T {
     postcard::from_bytes(&encoded).unwrap()
 }
 
+fn first_sync(local: &Arc<Local>, upto: Position) -> Viewer<'_> {
+    Viewer { local, session: 99, mark: None, since: Position(0), upto, wants_all: true, choice: 0 }
+}
+
 pub struct Node {
     pub presence: Arc<Presence>,
     edge: (usize, Edge),
@@ -327,6 +331,7 @@ impl World {
         if std::mem::take(&mut self.nodes[own].has_missed_records) {
             presence.note_gap();
         }
+        presence.note_position(self.position);
         for local in presence.tick(&workers) {
             let is_federated = |room: &OwnedRoomId| room.as_str().starts_with("!federated");
             let circle = self.circle(&local.user);
@@ -411,6 +416,25 @@ impl World {
             device.parked = Some(presence.stay(local, session, device.says));
         }
         told.into_iter().for_each(|told| self.take_answer(nth, told));
+    }
+
+    /// Of a first sync, whose position is picked now.
+    pub fn begin_slow_answer(&self, nth: usize) -> (Position, Sight) {
+        let (id, node) = (&user(self.devices[nth].user), &self.nodes[0]);
+        let (local, moment) = (&node.presence.local(id), node.presence.moment());
+        let mut sight =
+            node.presence.look(first_sync(local, self.position), &Rooms(self, node, id));
+        sight.bind(moment);
+        (self.position, sight)
+    }
+
+    /// Returns its events.
+    pub fn end_slow_answer(&self, nth: usize, (at, mut sight): (Position, Sight)) -> String {
+        let (id, node) = (&user(self.devices[nth].user), &self.nodes[0]);
+        sight.renew(node.presence.moment(), &Rooms(self, node, id), at, self.position);
+        let local = &node.presence.local(id);
+        let told = node.presence.tell(first_sync(local, at), sight, usize::MAX, |_| Showing::All);
+        String::from_utf8(told.events).unwrap()
     }
 
     fn take_answer(&mut self, nth: usize, Told { mark, events }: Told) {

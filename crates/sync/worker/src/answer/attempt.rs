@@ -149,7 +149,7 @@ impl<B: Backend> Poll<'_, B> {
     pub async fn work_out(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
         // Nothing is left of an earlier attempt.
         budget::clear_tab();
-        let shared = &**self.shared;
+        let (shared, began) = (&**self.shared, self.moment());
         let (frontier, mut own) = self.check_in_now(user, self.heeded(quiet_upto)).await?;
         self.check_pos(&own)?;
         let messages = self.messages(user, &frontier, &mut own).await?;
@@ -200,7 +200,7 @@ impl<B: Backend> Poll<'_, B> {
         {
             return Ok(quiet);
         }
-        self.await_presence(scene, &mut prospect).await?;
+        self.await_presence(scene, began, &mut prospect).await?;
         let shown = typing.after(update.sent_typing(), views.iter().flat_map(View::typing_notices));
         let mut next_batch = own.next_token(&frontier, to_device, shown);
         let presence = &self.tell_of_presence(scene, prospect, &mut next_batch);

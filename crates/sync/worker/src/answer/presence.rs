@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use halyard_answer::{Filter, Settings, SyncToken};
 use halyard_model::{Frontier, Position, Session};
 use halyard_presence::{
-    Local, Mark, OwnRoom, OwnRooms, Presence, Showing, Sight, State, Stay, Told, Viewer,
+    Local, Mark, Moment, OwnRoom, OwnRooms, Presence, Showing, Sight, State, Stay, Told, Viewer,
     carried_over, offline, position_of,
 };
 use ruma::{OwnedUserId, UserId};
@@ -165,10 +165,16 @@ impl<B: Backend> Poll<'_, B> {
         scene.user.with_rooms(scene.frontier.position, look).await
     }
 
+    /// For an attempt, before it picks its position. `None` while presence is off.
+    pub fn moment(&self) -> Option<Moment> {
+        self.shared.config.presence.as_deref().map(Presence::moment)
+    }
+
     /// For an attempt that is going to answer.
     pub async fn await_presence(
         &self,
         scene: Scene<'_>,
+        began: Option<Moment>,
         prospect: &mut Prospect,
     ) -> Result<(), Halt> {
         let awaits_messages = matches!(self.token, Ok(None)) || self.params.full_state;
@@ -178,6 +184,14 @@ impl<B: Backend> Poll<'_, B> {
         {
             Box::pin(sleep(LOOK_EVERY)).await;
             *prospect = Box::pin(self.presence_at_hand(scene)).await?;
+        }
+        if let Some((began, moment)) = began.zip(self.moment()) {
+            let (Scene { user, frontier, .. }, sight) = (scene, &mut prospect.sight);
+            sight.bind(began);
+            user.if_exact(
+                || self.shared.published.now().position,
+                |now, _, all| sight.renew(moment, &Rooms { user, all }, frontier.position, now),
+            );
         }
         Ok(())
     }
