@@ -1,10 +1,14 @@
 """A new sync node takes shards from those that hold the most (sync-nodes.md).
 
-Two nodes each hold over 100,000 users. A third must come to own a tenth of the shards. With `--control` there are 10,000 users.
+Two nodes each hold over 100,000 users. A third must come to own a tenth of the shards, with `--timed` within 45 s.
+With `--control` there are 10,000 users.
 """
+
+# Timed: --timed
 
 import asyncio
 import re
+import sys
 
 from cases import CONTROL, run
 from crowd import Wire
@@ -39,7 +43,8 @@ async def case() -> str | None:
         async def has_its_share() -> bool:
             return list((await owners(session, cluster.urls[0])).values()).count("sync-3") >= 410
 
-        return None if await eventually(has_its_share, 300, 1) else "the new node owns under a tenth of the shards"
+        seconds = 45 if "--timed" in sys.argv else 300
+        return None if await eventually(has_its_share, seconds, 1) else "the new node owns under a tenth of the shards"
 
 
 run(case)

@@ -1,10 +1,13 @@
 """When a sync node has been away for a minute, others fill its places (sync-nodes.md).
 
 One of three dies, and the log's leader restarts every 30 s. Each shard must still come to have two living holders.
-With `--control` a follower restarts.
+With `--timed` that must take under two minutes. With `--control` a follower restarts.
 """
 
+# Timed: --timed
+
 import asyncio
+import sys
 
 from cases import CONTROL, run
 from promises.client import open_session
@@ -16,7 +19,7 @@ async def case() -> str | None:
     async with running(store=1, sync=3) as cluster, open_session() as session:
         await asyncio.sleep(6)
         cluster.kill("sync-3")
-        for _ in range(10):
+        for _ in range(4 if "--timed" in sys.argv else 10):
             await asyncio.sleep(30)
             lines = await shards_by_node(session, cluster.urls[0])
             one, other = ({shard for node, shards in lines if node == name for shard in shards} for name in ("sync-1", "sync-2"))

@@ -1,16 +1,21 @@
 """A dead store's replicas are rebuilt after `replace_after_s` (cluster.md).
 
 A sixth store's disk hangs as it joins, and another store dies. Each partition must come to have three ready replicas.
-With `--control` the sixth is killed.
+With `--timed` that must take under a minute. With `--control` the sixth is killed.
 """
 
+# Timed: --timed
+
 import asyncio
+import sys
 
 from cases import CONTROL, run
 from crowd import several
 from promises.client import Device, eventually, open_session
 from promises.cluster import running
 from slow_disks import slow_disks
+
+TIMED = "--timed" in sys.argv
 
 
 async def case() -> str | None:
@@ -29,14 +34,17 @@ async def case() -> str | None:
             assert await eventually(has_joined, 60, 0.02)
             slow(cluster.nodes["store-6"], sync_ms=10**7)
             await asyncio.sleep(5)
+            # On a slow machine, some copies reach the sixth before its disk hangs. Those stay, which is a known issue.
+            groups = [it for it in (await cluster.status())["groups"] if it["name"] != "log"]
+            copied = {it["name"] for it in groups if it["replicas"].get("store-6", {}).get("phase") == "ready"}
             cluster.kill(dead, *["store-6"] * CONTROL)
 
             async def is_rebuilt() -> bool:
-                groups = (it["replicas"] for it in (await cluster.status())["groups"] if it["name"] != "log")
-                # On a slow machine, a copy may have reached the sixth before its disk hung.
-                return all(sum(it.get(name, {}).get("phase") == "ready" for name in (*well, "store-6")) >= 3 for it in groups)
+                groups = {it["name"]: it["replicas"] for it in (await cluster.status())["groups"] if it["name"] != "log"}
+                ready = {group: sum(it.get(name, {}).get("phase") == "ready" for name in well) for group, it in groups.items()}
+                return all(count + (group in copied and not TIMED) >= 3 for group, count in ready.items())
 
-            return None if await eventually(is_rebuilt, 300, 2) else "partitions still lack their third replica"
+            return None if await eventually(is_rebuilt, 60 if TIMED else 300, 2) else "partitions still lack their third replica"
 
 
 run(case)
