@@ -36,9 +36,17 @@ def in_timeline(dialect: str, change: Callable[[list[Json]], object], record: Re
     for line, false in syncs(record, dialect):
         for room, block in joined(false).items():
             events = timeline_of(block)
-            if room in record.cast["steady"] and len(events) > 1 and all(it["event_id"] in record.messages for it in events):
+            suits = room in record.cast["steady"] and len(events) > 1 and all(it["event_id"] in record.messages for it in events)
+            if suits and not is_followed_by_gap(record, line, room):
                 change(events)
                 yield [(line, false)]
+
+
+def is_followed_by_gap(record: Record, line: Json, room: str) -> bool:
+    """Then an answer that ends a message early is still true, since the gap holds that message."""
+    own = (it for it in record.answered("sync") if (it["device"], it["use"]) == (line["device"], "live"))
+    blocks = (parse(it).rooms.get(room) for it in own if it["began"] > line["began"])
+    return next((it.is_limited for it in blocks if it and it.timeline), True)
 
 
 def hidden_fork(dialect: str, record: Record) -> Iterator[list[Edit]]:

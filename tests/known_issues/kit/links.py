@@ -34,8 +34,9 @@ class Links:
         if not callers:
             return False
         ends = f"( sport = :{source} and dport = :{callee.address.split(':')[1]} )"
-        ss = await asyncio.create_subprocess_exec("ss", "-Htne", "state", "established", ends, stdout=subprocess.PIPE)
-        inode = re.search(r"ino:(\d+)", (await ss.communicate())[0].decode())
+        # asyncio hangs for good if its loop ends while it is starting a process, and nodes call until the end.
+        listing = await asyncio.to_thread(subprocess.check_output, ["ss", "-Htne", "state", "established", ends], text=True)
+        inode = re.search(r"ino:(\d+)", listing)
         return not inode or any(f"socket:[{inode[1]}]" in files_of(node) for node in callers)
 
     async def carry(self, callee: Node, behind: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use halyard_sim::{Device, Dialect, Draft, Launch, Launched, RemoteServer, Remotes, Topology};
 use rand::distr::{Alphabetic, SampleString};
 use serde_json::{Value, json};
@@ -179,6 +179,37 @@ impl Story {
         send(&ann.user_id, kept.content("a to-device message", 0)).await.map(drop)
     }
 
+    /// The week of a message for another server begins then. Until then, each restart sends it again.
+    async fn until_taking_is_stored(
+        &self,
+        server: &mut Launched,
+        far: &RemoteServer,
+    ) -> Result<()> {
+        let count = |kind: &str| {
+            far.received_edus().iter().filter(|edu| edu["content"]["type"] == kind).count()
+        };
+        while count("x.secret") < SIZES.len() {
+            sleep(POLL_INTERVAL).await;
+        }
+        for round in 1..10 {
+            sleep(Duration::from_secs(3 * round)).await;
+            server.kill_all();
+            let (taken, mark) = (count("x.secret"), format!("x.mark{round}"));
+            server.restart().await?;
+            server.settle().await?;
+            // It follows whatever is sent again.
+            let messages = json!({ "messages": { BOB: { "*": {} } } });
+            self.ann.put(&format!("/sendToDevice/{mark}/{round}"), messages).await?;
+            while count(&mark) == 0 {
+                sleep(POLL_INTERVAL).await;
+            }
+            if count("x.secret") == taken {
+                return Ok(());
+            }
+        }
+        bail!("the taking is never stored")
+    }
+
     async fn keep_writing(&mut self) {
         while let Ok(event) = self.ann.say(&self.room, "meanwhile").await {
             self.acknowledged.push(event);
@@ -264,13 +295,7 @@ async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
     }
     let (events, mail) = story.read().await?;
     ensure!(story.erased.are_all_in(&folder)?, "the search is blind");
-    // The week of a message for another server begins once its taking is stored, which is done every 2 s.
-    let far = remotes.get("far.test")?;
-    let is_mail = |edu: &&Value| edu["edu_type"] == "m.direct_to_device";
-    while far.received_edus().iter().filter(is_mail).count() < SIZES.len() {
-        sleep(POLL_INTERVAL).await;
-    }
-    sleep(Duration::from_secs(6)).await;
+    story.until_taking_is_stored(&mut server, remotes.get("far.test")?).await?;
 
     for (day, (step, action)) in (1..).zip(CRASHES) {
         server.kill_all();

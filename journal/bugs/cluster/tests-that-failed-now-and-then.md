@@ -1,0 +1,11 @@
+# Tests that failed now and then
+
+Found by CI and by loops on a busy machine. In each case the test was wrong.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `paused_worker_repeats_an_old_transaction.py` hung twice in twenty runs | Its proxy started `ss` through asyncio for each call over a cut link. Python 3.11 hangs for good if the loop ends while a process is being started. Six lines show that. The script itself did not hang in 28 more runs, so this cause is inferred | `ss` runs on a thread |
+| `child_never_regains_its_majority.py` | By reading: it gave up if the store that it wanted to kill was the leader. Ten more runs passed | The stores then change parts |
+| `tests/run record lies` raised a `KeyError` | One lie replaces a message's id, and the judge of search looked the true id up | A search for an unknown message is judged like any other |
+| The same missed "sliding skips a message" | The lie took the last message from an answer whose successor was limited. That is no lie, since the gap holds the message | It picks an answer whose successor has no gap |
+| `erasure.rs` slept 6 s so that a taking was stored | | It restarts the server until nothing is sent again before a marker |
