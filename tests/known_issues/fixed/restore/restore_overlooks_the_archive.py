@@ -45,7 +45,7 @@ async def have_an_interlude(site: Site, ann: Device, room: str) -> str:
     site.start()
 
     async def takes_over() -> bool:
-        return (await site.admin("take-over"))[0] == 0
+        return (await site.admin("take-over", "--exactly"))[0] == 0
 
     assert await eventually(takes_over, 60, 0.5)
     earlier = count = len(list(site.folder.glob("archive/*/cuts/*")))
