@@ -224,12 +224,28 @@ impl Graph<'_> {
         {
             return Ok(Reach { last_readable: EventNo::MAX, is_only_placing: true });
         }
+        if let Walk::Event(id) = walk
+            && self.authorises_removal(id, members, departure)
+        {
+            return Ok(Reach { last_readable: departure, is_only_placing: false });
+        }
         let may_ask = |id| was_in_at(id) || leads_to_cause(id);
         let is_only_placing = !anchors.iter().all(was_in_at);
         match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(may_ask) {
             true => Ok(Reach { last_readable: departure, is_only_placing }),
             false => Err(Error::forbidden(format!("{server} is not in the room"))),
         }
+    }
+
+    /// Whether a server needs an event to check what put it out by its `departure`. A ban that crossed its
+    /// user's join has auth events from a side that never had that server.
+    fn authorises_removal(&self, id: &EventId, members: &[SlotNo], departure: EventNo) -> bool {
+        let Some(event) = self.find(id).filter(|it| it.no < departure && authorises(it)) else {
+            return false;
+        };
+        let held = members.iter().map(|slot| self.forest.get(self.head.current, *slot));
+        let removals = Vec::from_iter(held.filter(|no| (event.no + 1..=departure).contains(no)));
+        self.auth_chain(&removals).contains(&event.no)
     }
 
     /// Whether we lack an event that a server must place, to see why a merge undid its join.

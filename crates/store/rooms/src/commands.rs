@@ -189,6 +189,15 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
     }
     let known = turn.head().map(Head::last_event);
     let received = turn.run(|graph| graph.receive(&command))?;
+    if let Received::Missing { outliers, .. } = &received {
+        let mut held = invites::held_among(turn.txn, &command.room, outliers);
+        held.retain(|invite| command.outliers.iter().all(|given| given.id != invite.id));
+        if !held.is_empty() {
+            drop(turn);
+            let outliers = [command.outliers, held].concat();
+            return receive_events(server, txn, ReceiveEvents { outliers, ..command });
+        }
+    }
     if let Received::Done { rejected } = &received {
         if matches!(command.source, Source::Handshake) && turn.head().map(Head::last_event) > known
         {

@@ -12,6 +12,7 @@ use halyard_protocol::rooms::{
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId};
 
 use crate::{
+    inbox::invites,
     nodes::EVENT_NUMBERS,
     tables::{self, RoomRows},
     turn::unknown_room,
@@ -89,6 +90,10 @@ pub fn find_unknown(server: &Server, view: &View, query: FindUnknown) -> Result<
         events.retain(|event| !graph.holds(event, as_parents));
         Ok(())
     })?;
+    if !as_parents {
+        let held = invites::held_among(view, &room, &events);
+        events.retain(|event| held.iter().all(|invite| invite.id != *event));
+    }
     Ok(events)
 }
 

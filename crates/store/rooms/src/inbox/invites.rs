@@ -4,12 +4,12 @@
 //! overtaken the event that takes our last member out, and then nothing more is sent to us. So it is
 //! held until it arrives, or until we leave and it becomes an invite from outside like any other.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use halyard_graph::Server;
 use halyard_history::RedactedKeys;
 use halyard_model::{Delta, Event, Json, Membership, Result, SignedEvent};
-use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{inbox::ReadHeldInvite, rooms::RecordMembership};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId};
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,16 @@ pub fn hold(txn: &mut Txn, record: RecordMembership) {
         let invite = HeldInvite { room, version, event, stripped_state };
         HELD.put(txn, (&invite.room, &state_key), &invite);
     }
+}
+
+/// The held invites among these events. A ban may cite one, and nobody serves it to a server that is out.
+pub fn held_among(rows: &Rows, room: &RoomId, ids: &[OwnedEventId]) -> Vec<SignedEvent> {
+    if ids.is_empty() {
+        return Vec::new();
+    }
+    let ids = HashSet::<_>::from_iter(ids);
+    let held = HELD.scan(rows, (room,)).map(|row| row.value.event);
+    held.filter(|invite| ids.contains(&invite.id)).collect()
 }
 
 pub fn forget_arrived(txn: &mut Txn, room: &RoomId, deltas: &[Delta]) {
