@@ -52,6 +52,20 @@ and dated no earlier. Any other goes to the resolutions above. Sending all of th
 At first every value but a membership was later if it was new to us, which [a lagging host
 disproved](bugs/federation/a-rejoin-brings-back-an-older-visibility.md).
 
+## Citing one after all
+
+An upheld ban protected our messages only here, so [the banned user read them on his own
+server](bugs/federation/a-banned-user-read-what-followed-a-rejoin.md).
+
+| Option | Verdict |
+|---|---|
+| Put off the rejoin until its host has our last events | Nobody could come back while transactions fail, and a third server's ban would still be missing |
+| Cite a tip that is no ancestor of the rejoin | A closing that only we had would then undo the rejoin, and a liar's state would get the whole resolution that it is denied above |
+| **Cite it if the merge also gives exactly current state** | Chosen. Nothing changes here, and other servers get an ordinary merge |
+
+We know that a tip is no ancestor when we hold all of the rejoin's ancestors that are deeper, and none cites it. Depth is its author's word, but
+a member who lies about it could as well cite the tip himself. A message that is written before our absence is fetched still passes by the tip.
+
 ## What it meets
 
 | It meets | What happens |

@@ -1,5 +1,7 @@
 //! Turns drafts into events on the tips.
 
+mod former_tips;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_identity::{Object, ids_are_hashes};
@@ -248,7 +250,8 @@ impl Graph<'_> {
         let auth_keys = self
             .auth_keys(&kind, &draft.sender, draft.state_key.as_deref(), &relevant.to_raw())
             .map_err(Error::bad_json)?;
-        let parents = self.choose_parents(&auth_keys);
+        let mut parents = self.choose_parents(&auth_keys);
+        self.add_former_tips(&mut parents)?;
         let before =
             self.resolve(Vec::from_iter(parents.iter().map(|tip| self.head.tips[&tip.no])))?;
         let auth = Vec::from_iter(auth_keys.iter().filter_map(|key| self.at_key(before, key)));

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The tips from before a rejoin are *former* tips. They may be its ancestors, and a resolution against
-//! an ancestor undoes later changes: here Dan's join. So they are never cited, and never resolved.
+//! an ancestor undoes later changes: here Dan's join. So they are not resolved, and are cited only where
+//! `local::former_tips` finds that safe.
 //!
 //! They end at once, unless the rejoin's state lacks a value of theirs that nothing has
 //! [overruled](overruled). Current state then *upholds* that value, and leaves out what it forbids. No

@@ -6,6 +6,7 @@ mod dishonest;
 mod gaps;
 mod inbox;
 mod joiners;
+mod lagging_hosts;
 mod loans;
 mod local;
 mod old_rooms;

@@ -83,7 +83,7 @@ impl Scene {
 
 /// We see one side of a split and leave. We come back after the merge, or through the other side.
 #[test]
-fn after_any_split_a_rejoin_cites_nothing_older_and_ends_with_the_others_state() {
+fn after_any_split_a_rejoin_cites_no_ancestor_and_ends_with_the_others_state() {
     let (mut rooms, mut right_at_once) = (0, 0);
     for (seed, version) in iproduct!(0..40, VERSIONS) {
         let case = format!("seed {seed}, version {version}");
@@ -105,7 +105,12 @@ fn after_any_split_a_rejoin_cites_nothing_older_and_ends_with_the_others_state()
         let rejoin = scene.invite_ann_back(&scene.history.last());
         missed.extend(scene.history.parents(&rejoin).to_vec());
         scene.receive(scene.history.join(&rejoin));
-        assert_eq!(scene.tips(), json!([rejoin]), "{case}");
+        // The other side alone does not have the leave, which may then be merged if that changes nothing.
+        if is_healed || scene.tips() != json!([leave, rejoin]) {
+            assert_eq!(scene.tips(), json!([rejoin]), "{case}");
+        } else {
+            assert_eq!(scene.history.resolve([&leave, &rejoin]), scene.shown_state(), "{case}");
+        }
 
         let mut last = rejoin;
         if is_healed {
