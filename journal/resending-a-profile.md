@@ -17,6 +17,8 @@ The stamp alone was not enough in two places.
 
 The date also spares a write to each room that has the change already. A change from before format 7 has none, and is not sent again after a loss.
 An undone kick goes by the stamp alone. It can replace a name for one room if the log has also reordered the two, or if a store of 0.5.0 still answers for a moved account.
+We tried to give it the date too, and took that out again, since no script showed the fault. A forcing moves a change only if no later entry of its partition has recorded
+its position. Names stayed in 12 plays with a rolled-back log, also when the change's job was still waiting for a dead partition.
 
 An account that goes back can lose an erasure that its rooms keep. That stays: undoing it would show what a user asked to erase.
 

@@ -223,6 +223,17 @@ async def one_fetch_fails_behind_a_join(ann: User, bob: User, third: Server, wor
         await eventually("Bob knows of Amy", partial(bob.has, room, join))
 
 
+async def one_fetch_fails_behind_an_answer(
+    ann: User, bob: User, third: Server, world: World
+) -> None:
+    """Bob's server drops Ann's answer, and must get it again although nobody speaks."""
+    async with answer_to_an_unheard_question(ann, bob, third, world) as (room, answer, to_ann):
+        to_ann.holds, to_ann.refuses = None, (FETCH,)
+        await bob.server.verdict(answer)
+        to_ann.refuses = ()
+        await eventually("Bob hears Ann", partial(bob.has, room, answer))
+
+
 async def main() -> None:
     async with World(in_memory=True) as world:
         servers = halyard, synapse, other = Halyard(world), Synapse(world), Synapse(world)
@@ -238,6 +249,7 @@ async def main() -> None:
         for mended, first, third in (
             (rename_crosses_a_kick, synapse, halyard),
             (one_fetch_fails_behind_a_join, halyard, synapse),
+            (one_fetch_fails_behind_an_answer, halyard, synapse),
         ):
             ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
             await mended(ann, bob, third, world)

@@ -34,7 +34,7 @@ breaks a promise. `/messages` has the content.
 | Send `limited` with the event again | The event comes twice, and a client that keeps its timeline drops the second |
 | Make up an edit that carries the content | No user sent it, and it is no event of the room |
 
-So sync cannot be mended. `tests/known_issues/sync/synced_message_stays_empty.py` shows it, and is expected to fail.
+So sync never repeats it. Since honest splits turned out to cause this too, [the next sync is `limited`](../history/a-change-behind-a-device-told-nobody.md).
 
 ## Test
 

@@ -1,7 +1,8 @@
 """A former member reads no message that was written after he was put out (docs/promises.md).
 
 Bob and Ann are on b.test, which runs LAST_RELEASE. Dan's server is cut off before Bob joins, and Dan writes after Bob is put out. That
-message reaches b.test as history. The fault is that Bob can still read it after the upgrade and the finalize.
+message reaches b.test as history. The fault is that Bob can still read it after the upgrade and the finalize, or that a later stay in a
+room with shared history does not give it back for good.
 
 By default Bob is banned from a room with shared history, and the message is filed before his join. With `--kicked` the visibility is
 `joined`, and the message's parent cannot be fetched. With `--control`, b.test runs this build from the start.
@@ -80,6 +81,9 @@ async def case() -> str | None:
             await must_arrive(ann, room, await say(alice, room, "come back"))
             await join(bob, room, "a.test")
             assert await has(bob, room, secret), "a member reads all shared history"
+            await act(bob, room, "leave")
+            if not await has(bob, room, secret):
+                return "Bob loses a message that was sent before his second stay"
         return None
 
 

@@ -11,6 +11,7 @@ use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Membership, Result, SignedEvent};
 use halyard_protocol::{
+    errands::Doubted,
     history::AdmitReader,
     rooms::{Question, ReadQuestions, Unreadable},
 };
@@ -31,6 +32,7 @@ use crate::{
 const MAX_ASKING_TIME: Duration = Duration::from_secs(5);
 const AUTHORS_AT_ONCE: usize = 8;
 const REQUESTS_AN_AUTHOR: usize = 4;
+const EVENTS_A_STEP: usize = 16;
 
 #[derive(Default)]
 struct Answer {
@@ -47,8 +49,41 @@ pub async fn ask_authors(
 ) -> Result<bool> {
     let hidden = events.iter().filter(|it| it.is_hidden).map(|it| it.event.clone());
     let has_shown = show_admitted(services, room, hidden.collect()).await?;
+    Ok(settle(services, room, user, events).await?.has_news || has_shown)
+}
+
+/// The same for members who only sync. Returns what their one author has yet to answer.
+pub async fn ask_for_members(
+    services: &Services,
+    room: &RoomId,
+    mut doubted: Vec<Doubted>,
+) -> Result<Vec<Doubted>> {
+    while let Some(user) = doubted.first().map(|it| it.user.clone()) {
+        let step = doubted.extract_if(.., |it| it.user == user).take(EVENTS_A_STEP).collect_vec();
+        let events = step.iter().map(|it| Unreadable { event: it.event.clone(), is_hidden: true });
+        if !settle(services, room, &user, events.collect()).await?.is_complete {
+            doubted.extend(step);
+            break;
+        }
+    }
+    Ok(doubted)
+}
+
+struct Settled {
+    has_news: bool,
+    /// Every question was answered or refused.
+    is_complete: bool,
+}
+
+async fn settle(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+    events: Vec<Unreadable>,
+) -> Result<Settled> {
     let questions =
         services.read(ReadQuestions { room: room.into(), user: user.into(), events }).await?;
+    let asked = questions.len();
     let by_server = questions.into_iter().into_group_map_by(|it| it.server.clone());
     let answers = stream::iter(by_server.into_values()).map(|questions| {
         let answers = stream::iter(questions).map(|question| ask(services, room, question));
@@ -58,12 +93,13 @@ pub async fn ask_authors(
     });
     let answers = answers.flatten_unordered(AUTHORS_AT_ONCE);
     let answers: Vec<_> = answers.take_until(tokio::time::sleep(MAX_ASKING_TIME)).collect().await;
+    let is_complete = answers.len() == asked;
     let answers = answers.into_iter().flatten().flatten();
     let (admissions, originals): (Vec<_>, Vec<_>) =
         answers.map(|it| (it.admission, it.original)).unzip();
     let events = Vec::from_iter(admissions.into_iter().flatten());
     let outliers = Vec::from_iter(originals.into_iter().flatten().unique_by(|it| it.id.clone()));
-    let has_news = has_shown || !(events.is_empty() && outliers.is_empty());
+    let has_news = !(events.is_empty() && outliers.is_empty());
     offer_copies(services, room, outliers).await?;
     if !events.is_empty() {
         services
@@ -71,7 +107,7 @@ pub async fn ask_authors(
             .write(AdmitReader { room: room.into(), user: user.into(), events })
             .await?;
     }
-    Ok(has_news)
+    Ok(Settled { has_news, is_complete })
 }
 
 async fn ask(services: &Services, room: &RoomId, question: Question) -> Result<Answer> {

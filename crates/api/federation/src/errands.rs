@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    backfill, fetch::emptied_state, following, handshake, inbox, outside, pending,
+    authors, backfill, fetch::emptied_state, following, handshake, inbox, outside, pending,
     room::member_event, unchecked, unsent, untold,
 };
 
@@ -91,7 +91,7 @@ impl Tasks for Errands {
 /// The server that the errand waits for, where its subject tells.
 fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
-        Task::Judge | Task::Refetch | Task::Enter | Task::Devices => subject,
+        Task::Judge | Task::Refetch | Task::Enter | Task::Devices | Task::Ask => subject,
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
         Task::AwaitKeys
         | Task::Leave
@@ -177,6 +177,9 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
             let server = ServerName::parse(subject).map_err(Error::invalid_param)?;
             open.run(|items| untold::refresh_devices(ctx, room, server, items)).await?
         }
+        // From then on, only a reader's page asks.
+        Task::Ask if age > OLD_AFTER => open.settle(Ok(Vec::new())).await?,
+        Task::Ask => open.run(|items| authors::ask_for_members(ctx, room, items)).await?,
         Task::Backfill => {
             pace.pause = until_asleep.or(Some(backfill::errand::pause(age)));
             open.run(|items| backfill::errand::fill_holes(ctx, room, items)).await?

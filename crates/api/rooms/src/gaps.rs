@@ -19,7 +19,7 @@ use halyard_http::Quotas;
 use halyard_model::{Cursor, Error, Result};
 use halyard_protocol::{
     Payer, Usage,
-    gaps::{Hole, PassHoles, ReadHoles, ReadPassable},
+    gaps::{HOLES_A_WALK, Hole, PassHoles, ReadHoles, ReadPassable},
     history::Entry,
     unchecked::{ContinueReview, IsUnderReview},
 };
@@ -38,7 +38,6 @@ const MAX_FETCHING_TIME: Duration = Duration::from_secs(5);
 const MAX_REVIEW_TIME: Duration = Duration::from_secs(10);
 /// A partition that takes no writes is still read, as far as its first hole that is not passable.
 const MAX_WRITING_TIME: Duration = Duration::from_secs(3);
-const MAX_HOLES_READ: usize = 1_000;
 
 /// What a walk does where history is missing.
 #[derive(Clone, Copy, PartialEq)]
@@ -140,7 +139,7 @@ impl Walk<'_> {
         let (mut made_passable, mut lack_of_room) = (HashSet::new(), None);
         loop {
             let (mut walked, mut holes) = futures::try_join!(self.run(reader), self.holes(reader))?;
-            if holes.len() == MAX_HOLES_READ {
+            if holes.len() == HOLES_A_WALK {
                 walked = self.run_upto(reader, self.last_point_knowing(&holes)).await?;
             }
             let room = || reader.room.clone();
@@ -201,7 +200,7 @@ impl Walk<'_> {
             before = Cursor::end_of(before.position);
         }
         let after = self.relation.as_ref().map_or(after, |it| after.max(it.parent_cursor));
-        let (room, backwards, limit) = (reader.room.clone(), self.backwards, MAX_HOLES_READ as u32);
+        let (room, backwards, limit) = (reader.room.clone(), self.backwards, HOLES_A_WALK as u32);
         reader.read(ReadHoles { room, after, before, backwards, limit, also_purged: false }).await
     }
 

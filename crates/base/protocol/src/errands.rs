@@ -41,6 +41,8 @@ pub enum Task {
     Refill,
     /// The items are [`Untold`] users of the subject, a server. From format 8 on.
     Devices,
+    /// The items are [`Doubted`] messages of the subject, a server. From format 8 on.
+    Ask,
 }
 
 impl Task {
@@ -78,6 +80,13 @@ pub struct Pending {
 
 impl Item for Pending {
     const TASK: Task = Task::Confirm;
+}
+
+/// A message that sync hides from a member, although the state that is claimed for it admits them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Doubted {
+    pub event: OwnedEventId,
+    pub user: OwnedUserId,
 }
 
 /// Users whose server may not have told us of their devices, because it took us or them to be out of the room.

@@ -100,3 +100,6 @@ request!(Query ReadPastState by room -> Vec<Arc<Event>> {
         if self.members { Lane::Bulk } else { Lane::Quick }
     }
 });
+
+/// How many holes a reader looks ahead. One who passes a gap with more does not know them all.
+pub const HOLES_A_WALK: usize = 1_000;

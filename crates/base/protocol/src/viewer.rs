@@ -150,6 +150,7 @@ impl Viewer<'_> {
         let after_commit = earlier.last().and_then(|change| change.value);
         let audience = &entry.event.audience;
         // Shared history has such an exception only if the event is listed before a stay that was over when it was written.
+        // The store drops it after a later join, which a cached entry may precede.
         if audience.visibility == Visibility::Shared
             && audience.at_event(self.user, None) == Some(Membership::Leave)
         {

@@ -85,3 +85,27 @@ async fn a_web_page_in_place_of_a_servers_keys_holds_up_no_other_server() -> Res
     s.third.put_behind(|_, _| None);
     s.until_joined(CAROL).await
 }
+
+/// A known issue. This fails once it is fixed.
+#[tokio::test]
+async fn an_event_waits_for_as_long_as_its_parents_are_answered_with_a_web_page() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.host.build(&s.room, Draft::message(MOD, "first")).await?;
+    let second = s.host.build(&s.room, Draft::message(MOD, "second")).await?;
+    let asked = Arc::new(AtomicUsize::new(0));
+    let counted = asked.clone();
+    s.host.put_behind(move |path, _| {
+        counted.fetch_add(path.contains("/get_missing_events/").into(), SeqCst);
+        (path.contains("/get_missing_events/") || path.contains("/event/"))
+            .then(|| (200, PAGE.into()))
+    });
+    let path = format!("/rooms/{}/event/{}", escape(&s.room), escape(&second));
+    let watch = async {
+        until("many fetches", async || Ok(asked.load(SeqCst) > 5)).await?;
+        assert!(s.ann.get(&path).await.is_err());
+        s.host.put_behind(|_, _| None);
+        until("the message", async || Ok(s.ann.get(&path).await.is_ok())).await
+    };
+    tokio::try_join!(s.host.deliver(&s.room, std::slice::from_ref(&second)), watch).map(drop)
+}

@@ -406,6 +406,33 @@ async fn a_member_who_is_back_pages_to_what_crossed_his_leave_behind_a_gap() -> 
     bob.get(&format!("/rooms/{}/event/{}", escape(&s.room), escape(&reply))).await.map(drop)
 }
 
+/// The same, where he is back before they come, and never pages.
+#[tokio::test]
+async fn a_member_who_only_syncs_is_told_of_what_crossed_his_leave_behind_a_gap() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (bob, join, leave) = came_and_went(&s).await?;
+    let timestamp = s.json(&leave).await?["origin_server_ts"].as_u64().map(|left| left + 1);
+    let later = |sender, body| Draft { timestamp, ..Draft::message(sender, body) };
+    let lost = s.withheld(later(FAY, "lost"), &join).await?;
+    let crossing = s.withheld(later(FAY, "crossing"), &lost).await?;
+    let reply = s.withheld(later(NED, "reply"), &crossing).await?;
+    s.far.set_hidden(&s.room, &lost, true)?;
+    bob.join(&s.room).await?;
+    s.near.set_offline(true);
+    s.far.deliver(&s.room, &[&crossing, &reply]).await?;
+
+    let path = |event| format!("/rooms/{}/event/{}", escape(&s.room), escape(event));
+    let has = async |event| bob.get(&path(event)).await.is_ok();
+    crate::until(async || Ok(has(&crossing).await)).await?;
+    assert!(!has(&reply).await);
+    let since = bob.get("/sync").await?["next_batch"].as_str().expect("a token").to_owned();
+    s.near.set_offline(false);
+    crate::until(async || Ok(has(&reply).await)).await?;
+    let answer = bob.get(&format!("/sync?since={}", escape(&since))).await?;
+    assert_eq!(answer["rooms"]["join"][&*s.room]["timeline"]["limited"], true);
+    Ok(())
+}
+
 /// `join <- leave <- lost <- lie <- secret`, where Fay's server claims the state from before the leave.
 #[tokio::test]
 async fn only_its_author_opens_a_message_to_a_member_who_had_left() -> Result<()> {

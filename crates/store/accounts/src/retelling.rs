@@ -141,16 +141,19 @@ mod tests {
     use super::*;
     use crate::tables::AccountRow;
 
+    fn account() -> AccountRow {
+        let credentials = Credentials { password_hash: None, deactivated: false };
+        AccountRow { credentials, profile: Profile::default() }
+    }
+
     #[test]
     fn each_account_is_retold_once_for_a_loss_however_often_that_is_asked_for() {
         let mut store = MemoryPartition::new(|builder| register(builder, server_name!("hs.test")));
         let users = (0..600).map(|number| UserId::parse(format!("@u{number:03}:hs.test")).unwrap());
         let users = Vec::from_iter(users);
         for user in &users {
-            let credentials = Credentials { password_hash: None, deactivated: false };
-            let row = AccountRow { credentials, profile: Profile::default() };
             let create = |txn: &mut Txn| {
-                ACCOUNTS.put(txn, user, &row);
+                ACCOUNTS.put(txn, user, &account());
                 Ok(())
             };
             store.transact(user.as_str(), create).unwrap();
@@ -164,5 +167,23 @@ mod tests {
         }
         let retold = Vec::from_iter(store.jobs::<RetellUser>().into_iter().map(|job| job.0));
         assert_eq!(retold, [users.clone(), users].concat());
+    }
+
+    /// A known issue. This fails once it is fixed.
+    #[test]
+    fn a_profile_whose_change_has_no_date_is_not_sent_again() {
+        let mut store = MemoryPartition::new(|builder| register(builder, server_name!("hs.test")));
+        for (user, date) in [("@old:hs.test", Added::default()), ("@new:hs.test", Added::new(1))] {
+            let user = UserId::parse(user).unwrap();
+            let change = |txn: &mut Txn| {
+                ACCOUNTS.put(txn, &user, &account());
+                PROFILE_CHANGES.put(txn, &user, &date);
+                Ok(())
+            };
+            store.transact(user.as_str(), change).unwrap();
+        }
+        store.write(RetellKeys { queue: "queue".into(), loss: Era(1), after: None }).unwrap();
+        let retold = Vec::from_iter(store.jobs::<RetellProfile>().into_iter().map(|job| job.user));
+        assert_eq!(retold, ["@new:hs.test"]);
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use halyard_model::SignedEvent;
 use halyard_protocol::{
-    rooms::{ReceiveEvents, Received},
+    rooms::{ReceiveEvents, Received, Source},
     unchecked::Unchecked,
 };
 use ruma::{EventId, OwnedEventId};
@@ -34,6 +34,8 @@ pub(crate) struct Batch<'r> {
     unchecked: HashMap<&'r EventId, &'r Unchecked>,
     /// Events that are malformed or were rejected before, each with the reason.
     pub refused: HashMap<OwnedEventId, String>,
+    /// A server has sent it unasked, so no reader's page has brought it.
+    pub is_sent: bool,
 }
 
 impl<'r> Batch<'r> {
@@ -41,7 +43,8 @@ impl<'r> Batch<'r> {
         let given: HashMap<_, _> =
             request.state_before.iter().map(|(event, state)| (event, state.as_slice())).collect();
         let unchecked = request.unchecked.iter().map(|it| (&*it.event, it)).collect();
-        let mut batch = Self { unchecked, ..Self::default() };
+        let is_sent = matches!(request.source, Source::Transaction) && !request.events.is_empty();
+        let mut batch = Self { unchecked, is_sent, ..Self::default() };
         let events = request.events.iter().map(|event| (event, false));
         for (event, is_outlier) in events.chain(request.outliers.iter().map(|event| (event, true)))
         {

@@ -6,6 +6,7 @@ use halyard_model::{
     Audience, Delta, Event, Extra, GapChanges, Json, Membership, Replaced, Result, TimelineEvent,
     Transaction, Unsigned, object,
 };
+use halyard_protocol::errands::Doubted;
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId};
 use rustc_hash::FxHashMap;
@@ -13,6 +14,8 @@ use rustc_hash::FxHashMap;
 use crate::{
     Contested, EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, status::Verdict,
 };
+
+const MAX_DOUBTED: usize = 1_000;
 
 #[derive(Debug, Default)]
 pub struct Change {
@@ -31,8 +34,12 @@ pub struct Change {
     pub deltas: Vec<Delta>,
     /// Events that were redacted or got their content back, as they now read.
     pub redacted: Vec<Arc<Event>>,
+    /// Those that got it back were sent whole, and not fetched for a reader.
+    pub has_sent_originals: bool,
     /// Earlier events that followed one which had waited for its key, each with the readers that it now has.
     pub restated: Vec<(OwnedEventId, Audience)>,
+    /// The first few of its live events that their authors could open to a member.
+    pub doubted: Vec<(OwnedServerName, Doubted)>,
     /// The events that we must send to the room's other servers.
     pub outgoing: Vec<Json>,
     /// Servers that must get `outgoing` even if it takes their last member out of the room.
@@ -44,8 +51,12 @@ pub struct Change {
     pub lapsed: BTreeSet<OwnedUserId>,
     /// The [intruders](crate::intruders) that it has kicked, each after the member in whose name it did so.
     pub kicked: Vec<(OwnedUserId, OwnedUserId)>,
+    /// The intruders whom none of our users may kick.
+    pub unkicked: Vec<OwnedUserId>,
     /// It began here, so no other server has known of it for longer.
     pub is_ours: bool,
+    /// One of `outgoing` cites another server's event, which a third may have to fetch from us.
+    pub follows_others: bool,
 }
 
 /// An event that got its place in the graph during this turn.
@@ -75,6 +86,8 @@ impl Graph<'_> {
             Change { gap: self.passes_gap, contested: self.contested(), ..Change::default() };
         change.lapsed = self.lapsed_members();
         change.gaps = self.describe_gaps();
+        change.has_sent_originals = self.has_sent_originals;
+        change.unkicked = std::mem::take(&mut self.unkicked);
         change.presumed = std::mem::take(&mut self.presumed);
         let mut outgoing = Vec::new();
         let mut rendered = FxHashMap::default();
@@ -85,6 +98,8 @@ impl Graph<'_> {
             audiences.follow(&node);
             change.gap |= gap && shown == Shown::Live;
             if ours {
+                change.follows_others |=
+                    self.head.has_remote_members() && self.follows_others(&node);
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
                 let kicked = node.pdu.member().filter(|_| shown == Shown::Never);
@@ -98,6 +113,10 @@ impl Graph<'_> {
             let event = Arc::new(event);
             rendered.insert(node.no, event.clone());
             let audience = audiences.of(&node)?;
+            if shown == Shown::Live {
+                let room_left = MAX_DOUBTED - change.doubted.len();
+                change.doubted.extend(self.doubted_readers(&node, &audience).take(room_left));
+            }
             change.timeline.push(TimelineEvent { event, audience, backfill: shown != Shown::Live });
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
@@ -143,6 +162,11 @@ impl Graph<'_> {
         }
         change.outgoing = outgoing.iter().map(|event| self.for_peers(&event.pdu).pdu).collect();
         Ok(change)
+    }
+
+    fn follows_others(&self, event: &Node) -> bool {
+        let mut parents = event.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
+        parents.any(|parent| !self.is_local(&parent.pdu.fields.sender))
     }
 
     /// An out-of-band membership stays laid over current state until a local user is joined again,

@@ -8,10 +8,13 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Added, Membership, StateKey, Visibility};
-use halyard_protocol::rooms::{Question, Unreadable};
+use halyard_model::{Added, Audience, Membership, StateKey, Visibility};
+use halyard_protocol::{
+    errands::Doubted,
+    rooms::{Question, Unreadable},
+};
 use itertools::Itertools;
-use ruma::{EventId, OwnedServerName, UserId};
+use ruma::{EventId, OwnedEventId, OwnedServerName, UserId};
 use ruma_state_res::Event;
 
 use crate::{
@@ -132,13 +135,8 @@ impl Graph<'_> {
     /// What other servers could settle of an event that `user` cannot read.
     pub fn questions_about(&self, unreadable: &Unreadable, user: &UserId) -> Option<Vec<Question>> {
         let event = self.find(&unreadable.event).filter(|it| !self.is_local(it.sender()))?;
-        let mut claimed = None;
-        if unreadable.is_hidden {
-            let visibility = self.doubt(event.id())?.visibility;
-            let member = self.at_key(event.states?.before, &StateKey::member(user))?;
-            let membership = member.pdu.membership.filter(|it| visibility.admits(Some(*it), true));
-            claimed = Some((member.id().clone(), membership?));
-        }
+        let claimed =
+            if unreadable.is_hidden { Some(self.claim_that_admits(&event, user)?) } else { None };
         let is_wanted = event.is_stripped() && self.is_inert(&event);
         let mut holders = if is_wanted { self.witnesses(&event) } else { Vec::new() };
         let author = event.sender().server_name();
@@ -155,6 +153,28 @@ impl Graph<'_> {
             questions.push(ask(author.to_owned(), claimed, lacks_content));
         }
         Some(questions)
+    }
+
+    /// The user's member event in the state that is claimed for `event`, if it lets them read that.
+    fn claim_that_admits(&self, event: &Node, user: &UserId) -> Option<(OwnedEventId, Membership)> {
+        let visibility = self.doubt(event.id())?.visibility;
+        let member = self.at_key(event.states?.before, &StateKey::member(user))?;
+        let membership = member.pdu.membership.filter(|it| visibility.admits(Some(*it), true))?;
+        Some((member.id().clone(), membership))
+    }
+
+    /// Those whom only a doubt keeps out of the `audience` of an event of this turn, with its author's server.
+    pub(crate) fn doubted_readers(
+        &self,
+        event: &Node,
+        audience: &Audience,
+    ) -> impl Iterator<Item = (OwnedServerName, Doubted)> {
+        let may_ask = self.doubts.contains_key(event.id()) && !self.is_local(event.sender());
+        let users = audience.shuts_out().take_while(move |_| may_ask);
+        users.filter(|user| self.claim_that_admits(event, user).is_some()).map(|user| {
+            let doubted = Doubted { event: event.id().clone(), user: user.clone() };
+            (event.sender().server_name().to_owned(), doubted)
+        })
     }
 
     /// Servers with a member who has been joined ever since `event`. Any other may have missed a

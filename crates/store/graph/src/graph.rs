@@ -9,7 +9,8 @@ use std::{
 use halyard_identity::{Identity, rules_of};
 use halyard_model::{GapChanges, Json, MEMBER, Membership, Result, StateKey, Visibility};
 use ruma::{
-    EventId, OwnedEventId, OwnedServerName, RoomId, UserId, room_version_rules::RoomVersionRules,
+    EventId, OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId,
+    room_version_rules::RoomVersionRules,
 };
 use rustc_hash::FxHashMap;
 
@@ -106,6 +107,10 @@ pub struct Graph<'a> {
     pub(crate) passes_gap: bool,
     /// As in [`Change`].
     pub(crate) late_news: Vec<OwnedEventId>,
+    /// As in [`Change`].
+    pub(crate) has_sent_originals: bool,
+    /// As in [`Change`].
+    pub(crate) unkicked: Vec<OwnedUserId>,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -158,6 +163,8 @@ impl<'a> Graph<'a> {
             adopted: BTreeSet::new(),
             passes_gap: false,
             late_news: Vec::new(),
+            has_sent_originals: false,
+            unkicked: Vec::new(),
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),

@@ -39,7 +39,10 @@ impl Graph<'_> {
                 true => Some(door.sender()),
                 false => strongest.get_or_init(|| self.strongest_local_member()).as_deref(),
             };
-            let Some(sender) = sender.filter(|it| self.may_kick(it, user)) else { continue };
+            let Some(sender) = sender.filter(|it| self.may_kick(it, user)) else {
+                self.unkicked.push(user.into());
+                continue;
+            };
             let kick = Draft {
                 sender: sender.into(),
                 kind: MEMBER.into(),

@@ -14,7 +14,7 @@ use crate::{
     HistoryMemo, absences,
     counter::Counter,
     events::{self, Place, Stored},
-    gaps::{self, Filed},
+    gaps::{self, Filed, readers::Restated},
     late,
     members::{self, Move},
     people,
@@ -36,6 +36,8 @@ pub struct RoomChange {
     /// Earlier events that are now redacted, already pruned. One without `redacted_because` had come
     /// pruned, and is now whole. Unknown ones are skipped.
     pub redacted: Vec<Arc<Event>>,
+    /// Those that are now whole were sent to us, and not fetched for a reader.
+    pub has_sent_originals: bool,
     /// Earlier events, each with the audience that it turns out to have. Unlisted ones are skipped.
     pub restated: Vec<(OwnedEventId, Audience)>,
 }
@@ -51,7 +53,16 @@ pub fn commit(
     memo: &mut HistoryMemo,
 ) -> Vec<OwnedEventId> {
     let redacted_keys = RedactedKeys::of(&change);
-    let RoomChange { mut timeline, gaps, gap, late_news, deltas, redacted, restated } = change;
+    let RoomChange {
+        mut timeline,
+        gaps,
+        gap,
+        late_news,
+        deltas,
+        redacted,
+        has_sent_originals,
+        restated,
+    } = change;
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
@@ -71,11 +82,8 @@ pub fn commit(
     let erasures = late::erasures(txn, room, &timeline, &redacted);
     let late_news = late_news.map(|news| [news, erasures].concat());
     // Their audiences are differences from the state that the deltas lead to.
-    let Filed { dropped, is_behind_readers } =
+    let Filed { dropped, mut is_behind_readers } =
         gaps::file(txn, server_name, room, &mut timeline, gaps);
-    if let Some(news) = late_news.filter(|news| !news.is_empty() || is_behind_readers && !gap) {
-        late::announce(txn, &mut body, news);
-    }
     crate::lulls::follow(txn, room, &timeline, memo);
     let encryption = totals::encryption();
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
@@ -101,6 +109,7 @@ pub fn commit(
             counter.withdraw(txn, &stored);
             timeline::drop_relation(txn, room, &stored);
         } else if stored.in_timeline {
+            is_behind_readers |= late::was_read_empty(&stored.shown, has_sent_originals);
             counter.recount(txn, &stored, &event);
             timeline::add_relation(txn, room, &event, stored.place);
         }
@@ -108,7 +117,12 @@ pub fn commit(
         rewritten.push(changed[0].clone());
         body.redacted.extend(changed);
     }
-    body.redacted.extend(gaps::readers::replace(txn, server_name, room, restated));
+    let Restated { last, has_opened } = gaps::readers::replace(txn, server_name, room, restated);
+    body.redacted.extend(last);
+    is_behind_readers |= has_opened;
+    if let Some(news) = late_news.filter(|news| !news.is_empty() || is_behind_readers && !gap) {
+        late::announce(txn, &mut body, news);
+    }
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {
@@ -235,12 +249,19 @@ pub fn admit_readers(
     readers: impl Iterator<Item = (OwnedEventId, OwnedUserId, Membership)>,
 ) {
     let mut body = empty_body(txn, room);
+    let (before, mut has_opened) = (body.totals, false);
     for (id, user, membership) in readers {
-        body.redacted.extend(events::admit(txn, room, &id, &user, membership));
+        if let Some((old, shown)) = events::admit(txn, room, &id, &user, membership) {
+            has_opened |= late::was_passed_over(&old, &shown);
+            body.redacted.push(shown.event);
+        }
+    }
+    if has_opened {
+        late::announce(txn, &mut body, Vec::new());
     }
     body.redacted.dedup_by(|one, other| one.id == other.id);
     if !body.redacted.is_empty() {
-        publish(txn, body.totals, body, Vec::new());
+        publish(txn, before, body, Vec::new());
     }
 }
 

@@ -14,6 +14,8 @@ use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
+use crate::members::has_joined_after;
+
 const EVENTS: Table<(OwnedRoomId, OwnedEventId), Value> = Table::new(TableNo::Events);
 /// For each state event, those that repeat its content as their `prev_content`.
 const SUCCESSORS: Table<(OwnedRoomId, OwnedEventId, OwnedEventId), ()> =
@@ -109,6 +111,12 @@ pub fn find(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Stored> {
         *preview = cut_preview(preview.clone());
         rows.let_go(stored_bytes - preview.as_str().len());
     }
+    // Whoever was [shut out](crate::former_members) of shared history has it again by any later stay.
+    if value.audience.visibility == Visibility::Shared {
+        value.audience.exceptions.retain(|(user, at_event)| {
+            *at_event != Some(Membership::Leave) || !has_joined_after(rows, room, user, written)
+        });
+    }
     Some(value.into_stored(id.to_owned(), written))
 }
 
@@ -202,15 +210,16 @@ pub fn redact(txn: &mut Txn, room: &RoomId, stored: Stored, pruned: &Event) -> V
     changed
 }
 
-/// Sets a user's membership at an event of the timeline. Returns the event if that is a change.
+/// Sets a user's membership at an event of the timeline. If that is a change, it returns the old audience and the event.
 pub fn admit(
     txn: &mut Txn,
     room: &RoomId,
     id: &EventId,
     user: &UserId,
     membership: Membership,
-) -> Option<Arc<Event>> {
+) -> Option<(Audience, TimelineEvent)> {
     let mut stored = find(txn, room, id).filter(|stored| stored.in_timeline)?;
+    let old = stored.shown.audience.clone();
     let exceptions = &mut stored.shown.audience.exceptions;
     match exceptions.binary_search_by(|(other, _)| (**other).cmp(user)) {
         Ok(found) if exceptions[found].1 == Some(membership) => return None,
@@ -218,7 +227,7 @@ pub fn admit(
         Err(place) => exceptions.insert(place, (user.to_owned(), Some(membership))),
     }
     put(txn, room, &stored);
-    Some(stored.shown.event)
+    Some((old, stored.shown))
 }
 
 pub fn rewrite(

@@ -1,4 +1,4 @@
-//! Tells devices, pushers and bridges of events that are listed where they may have read past.
+//! Tells devices, pushers and bridges of events that are listed, filled in or opened where they may have read past.
 //!
 //! Sync may not show such an event after its descendant. So the commit counts in the room's
 //! [totals](halyard_model::RoomTotals::late_listings), which makes the syncs across it `limited`. It adds
@@ -8,10 +8,10 @@
 
 use std::{collections::HashMap, ops::Bound::Excluded, sync::Arc};
 
-use halyard_model::{CommitNo, Cursor, Event, RoomCommit, TimelineEvent};
+use halyard_model::{Audience, CommitNo, Cursor, Event, Membership, RoomCommit, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::history::{Entry, Page, ReadTimeline};
-use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
 
 use crate::{events, timeline::place_of};
 
@@ -46,6 +46,28 @@ pub fn erasures(
         (held.content != pruned.content).then(|| redaction.clone())
     };
     redacted.iter().filter_map(erasure).collect()
+}
+
+/// Whether devices may keep a message empty, which is about to get its content back.
+///
+/// History counts only if the content `is_sent`, or each page that a reader has completed would reset every
+/// timeline. So would each page of the messages that the operator had hidden.
+pub fn was_read_empty(held: &TimelineEvent, is_sent: bool) -> bool {
+    let event = &held.event;
+    (is_sent || !held.backfill)
+        && event.state_key.is_none()
+        && !(event.is_hidden() || event.is_purged())
+}
+
+/// Whether sync has left an event out, by its `old` audience, for someone who may now read it.
+pub fn was_passed_over(old: &Audience, now: &TimelineEvent) -> bool {
+    let new = &now.audience;
+    let mut users = old.exceptions.iter().chain(&new.exceptions).map(|(user, _)| user);
+    let gains = |user: &OwnedUserId| {
+        let mut others = [None, Some(Membership::Join)].into_iter();
+        others.any(|held| new.includes(user, held, false) && !old.includes(user, held, false))
+    };
+    !now.backfill && users.any(gains)
 }
 
 /// That of the commit which is being made.

@@ -111,6 +111,11 @@ impl Move {
     }
 }
 
+pub fn has_joined_after(rows: &Rows, room: &RoomId, user: &UserId, commit: CommitNo) -> bool {
+    let changes = STANDINGS.stamped(rows, (user, room)).map(|it| Standing::read(it).changes);
+    changes.into_iter().flatten().any(|(at, it)| at > commit && it == Some(Membership::Join))
+}
+
 pub fn is_present(membership: Option<Membership>) -> bool {
     matches!(membership, Some(Membership::Join | Membership::Invite))
 }

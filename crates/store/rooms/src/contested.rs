@@ -3,10 +3,10 @@
 
 pub mod lapses;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use halyard_graph::{Change, Contested, EventNo, Head, Server};
-use halyard_model::{Result, now_ms};
+use halyard_model::{Event, Result, now_ms};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::forks::CiteContested;
 use ruma::{OwnedRoomId, RoomId};
@@ -18,7 +18,7 @@ use crate::turn::Turn;
 const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(TableNo::Contested);
 /// A forked room's last event when the wait began, or [`NOT_FORKED`]. Each has one job.
 const FORKED: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::Forked);
-/// The wait is only for sending a change of ours again.
+/// The wait is only for sending an event of ours again.
 const NOT_FORKED: EventNo = 0;
 /// Every Halyard in a room sees the same silence. About so many end it, whatever the room's size.
 const CITING_SERVERS: usize = 4;
@@ -53,13 +53,15 @@ pub fn register(builder: &mut Builder) {
     });
 }
 
-/// Begins a wait if the room is forked, or if our users have changed its state and a server may drop that
-/// for want of a third server's event.
+/// Begins a wait if the room is forked, or if our users have changed its state or answered another server,
+/// and a server may drop that for want of a third server's event.
 pub fn note_turn(server: &Server, txn: &mut Txn, room: &RoomId, head: &Head, change: &Change) {
     let mut new = change.deltas.iter().filter_map(|delta| delta.new.as_ref());
+    let is_ours = |event: &Arc<Event>| server.identity.is_ours(event.sender.server_name());
     let may_be_dropped = change.is_ours
         && head.has_remote_members()
-        && new.any(|event| server.identity.is_ours(event.sender.server_name()))
+        && (new.any(is_ours)
+            || change.follows_others && change.timeline.iter().any(|it| is_ours(&it.event)))
         && (3..=MAX_SERVERS_REMINDED + 1).contains(&halyard_history::servers(txn, room).len());
     if head.awaits_merge() || may_be_dropped {
         await_silence(txn, room, head);
@@ -115,7 +117,7 @@ fn merge_if_silent(server: &Server, txn: &mut Txn, room: &RoomId) -> Result<()> 
     Ok(())
 }
 
-/// Synapse has dropped our merge or our change of state if one fetch of its parents failed.
+/// Synapse has dropped an event of ours if one fetch of its parents failed.
 fn repeat_own_tips(server: &Server, turn: &mut Turn, room: &RoomId) -> Result<()> {
     let mut others = halyard_history::servers(turn.txn, room);
     others.retain(|other| !server.identity.is_ours(other));

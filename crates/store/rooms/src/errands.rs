@@ -5,13 +5,16 @@ pub mod untold;
 
 use std::time::Duration;
 
-use halyard_model::{Error, Hint, Json, Result, now_ms};
+use halyard_model::{Error, Format, Hint, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     accounts::FollowRoom,
-    errands::{AddErrand, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task},
+    errands::{
+        AddErrand, Doubted, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task,
+    },
 };
-use ruma::{RoomId, ServerName};
+use itertools::Itertools;
+use ruma::{OwnedServerName, RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::{handshakes, inbox};
@@ -82,6 +85,19 @@ fn follow(txn: &mut Txn, FollowRoom { room, us }: FollowRoom) -> Result<()> {
         add(txn, errand, &[no_host]);
     }
     Ok(())
+}
+
+/// What does not fit is asked only when its reader pages to it.
+pub fn ask_authors(txn: &mut Txn, room: &RoomId, doubted: Vec<(OwnedServerName, Doubted)>) {
+    if doubted.is_empty() || txn.format() < Format(8) {
+        return;
+    }
+    for (server, doubted) in doubted.into_iter().into_group_map() {
+        let errand = Errand::new(room, Task::Ask, server);
+        if load(txn, &errand).is_none_or(Load::fits) {
+            add(txn, errand, &Vec::from_iter(doubted.iter().map(Json::of)));
+        }
+    }
 }
 
 /// Has the errand tried at once.

@@ -217,8 +217,8 @@ impl<'a> Turn<'a> {
             tables::write(self.txn, self.room, &cache.head, &writes);
             nodes::write(self.txn, self.room, cache, &writes.nodes, &change);
             let Change { timeline, gaps, gap, deltas, redacted, restated, .. } = change;
-            let change =
-                RoomChange { timeline, gaps, gap, late_news: None, deltas, redacted, restated };
+            let quiet = RoomChange::default();
+            let change = RoomChange { timeline, gaps, gap, deltas, redacted, restated, ..quiet };
             let (ours, cache) =
                 (&self.server.identity.server_name, self.cache.get_or_insert(unkept.into()));
             halyard_history::commit(self.txn, ours, self.room, change, &mut cache.history);
@@ -323,17 +323,25 @@ impl<'a> Turn<'a> {
             gap,
             deltas,
             redacted,
+            has_sent_originals,
             restated,
+            doubted,
             outgoing,
             departing,
             addressed,
             contested,
             lapsed: _,
             kicked,
+            unkicked,
             is_ours: _,
+            follows_others: _,
             late_news,
         } = change;
+        errands::ask_authors(self.txn, self.room, doubted);
         self.report_kicks(kicked);
+        if has_local_members {
+            self.report_unkicked(&unkicked);
+        }
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
@@ -345,7 +353,16 @@ impl<'a> Turn<'a> {
         upgrades::note_links(self.txn, ours, self.room, &deltas);
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let late_news = has_local_members.then_some(late_news);
-        let change = RoomChange { timeline, gaps, gap, late_news, deltas, redacted, restated };
+        let change = RoomChange {
+            timeline,
+            gaps,
+            gap,
+            late_news,
+            deltas,
+            redacted,
+            has_sent_originals,
+            restated,
+        };
         let (keys, events) = (RedactedKeys::of(&change), change.redacted.clone());
         let dropped = halyard_history::commit(self.txn, ours, self.room, change, memo);
         invites::erase_redacted(self.txn, self.room, &keys, &events);
@@ -377,6 +394,14 @@ impl<'a> Turn<'a> {
                 "Someone joined under rules that no longer applied, and was kicked in the name of {sender}"
             );
             halyard_accounts::report_to_operator(self.txn, self.room, reason);
+        }
+    }
+
+    fn report_unkicked(&mut self, intruders: &[OwnedUserId]) {
+        if !intruders.is_empty() {
+            tracing::warn!(room = %self.room, ?intruders, "none of our users may kick an intruder");
+            let reason = "Someone joined under rules that no longer applied, and none of this server's users may kick them";
+            halyard_accounts::report_to_operator(self.txn, self.room, reason.into());
         }
     }
 

@@ -1,8 +1,8 @@
 """A server that a merge puts out learns why (docs/rooms.md).
 
-Sue's server and Ann's are split. Bob joins through Ann's. Sue, who knows nothing of that, invites him and then bans him. Nobody gives his server
-the invite, which the ban cites. With `--levels` she changes the power levels instead of inviting him, and with `--control` she does neither.
-The fault is that he stays joined on his own server after the split.
+Sue's server and Ann's are split. Bob joins through Ann's. Sue, who knows nothing of that, invites him and then bans him. Nobody gives
+his server the invite, which the ban cites. With `--levels` she changes the power levels instead of inviting him, and with `--control`
+she does neither. The fault is that he stays joined on his own server after the split.
 """
 # Also: --levels
 

@@ -26,6 +26,7 @@ impl Graph<'_> {
             return;
         };
         let Some(event) = self.make_whole(&held, copy) else { return };
+        self.has_sent_originals |= intake.batch.is_sent;
         // Before version 11, what is left of a redaction names no target, so it was withheld.
         if event.is_established()
             && event.pdu.redacts(&self.rules) != held.pdu.redacts(&self.rules)

@@ -84,6 +84,14 @@ pub(super) fn is_open(rows: &Rows, room: &RoomId, parent: &EventId) -> bool {
         .is_some_and(|slot| HOLES.contains(rows, (room, slot.commit, slot.start, parent)))
 }
 
+pub(super) fn of_gap(
+    rows: &Rows,
+    room: &RoomId,
+    gap: CommitNo,
+) -> impl Iterator<Item = OwnedEventId> {
+    HOLES.scan(rows, (room, gap)).take(MAX_HOLES_READ).map(|row| row.key.3)
+}
+
 /// The holes that come first after a slot's events in its gap. They share a place.
 pub(super) fn next_in_gap(
     rows: &Rows,

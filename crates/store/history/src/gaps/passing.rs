@@ -12,7 +12,8 @@
 
 use halyard_model::{MissingEvent, Result, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
-use halyard_protocol::gaps::{PassHoles, ReadPassable};
+use halyard_protocol::gaps::{HOLES_A_WALK, PassHoles, ReadPassable};
+use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
 use super::{Slots, holes, listing, slot::Slot};
@@ -20,8 +21,12 @@ use crate::purging;
 
 const PASSABLE: Table<(OwnedRoomId, OwnedEventId), ()> = Table::new(TableNo::PassedHoles);
 
+/// In a gap with more holes than a reader looks at, it may pass the others too.
 pub fn allow(txn: &mut Txn, PassHoles { room, holes }: PassHoles) -> Result<()> {
-    for hole in holes {
+    let gaps = holes.iter().filter_map(|hole| Some(holes::bound_of(txn, &room, hole)?.commit));
+    let gaps = gaps.unique().map(|gap| Vec::from_iter(holes::of_gap(txn, &room, gap)));
+    let unnamed = Vec::from_iter(gaps.filter(|all| all.len() >= HOLES_A_WALK).flatten());
+    for hole in holes.into_iter().chain(unnamed) {
         if holes::is_open(txn, &room, &hole) && !PASSABLE.contains(txn, (&room, &hole)) {
             PASSABLE.put(txn, (&room, &hole), &());
         }

@@ -9,7 +9,7 @@ use halyard_model::{Audience, CommitNo, Event, Membership};
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use ruma::{OwnedEventId, OwnedUserId, RoomId, ServerName};
 
-use crate::{events, state};
+use crate::{events, late, state};
 
 /// The local users whose member event has changed since one commit.
 pub struct Rebase(BTreeMap<OwnedUserId, Moved>);
@@ -68,20 +68,28 @@ impl Rebase {
     }
 }
 
-/// Gives events of the timeline other audiences. Of those that change, it returns the last that a commit
-/// brought: a cache that drops that commit drops all earlier ones too.
+pub struct Restated {
+    /// Of the events that change, the last that a commit brought: a cache that drops that commit drops all
+    /// earlier ones too.
+    pub last: Option<Arc<Event>>,
+    /// Sync has [passed over](late::was_passed_over) one.
+    pub has_opened: bool,
+}
+
+/// Gives events of the timeline other audiences.
 pub fn replace(
     txn: &mut Txn,
     server_name: &ServerName,
     room: &RoomId,
     audiences: Vec<(OwnedEventId, Audience)>,
-) -> Option<Arc<Event>> {
+) -> Restated {
     let listed = audiences.into_iter().filter_map(|(id, audience)| {
         Some((events::find(txn, room, &id).filter(|it| it.in_timeline)?, audience))
     });
     let mut listed = Vec::from_iter(listed);
     listed.sort_by_key(|(stored, _)| Reverse(stored.place));
     let (mut rebase, mut onto) = (Rebase(BTreeMap::new()), THIS_COMMIT);
+    let mut has_opened = false;
     let changed = listed.into_iter().filter_map(|(mut stored, audience)| {
         if stored.place.commit < onto {
             rebase.go_back(txn, server_name, room, onto, stored.place.commit);
@@ -89,7 +97,9 @@ pub fn replace(
         }
         let old = std::mem::replace(&mut stored.shown.audience, rebase.apply(audience));
         (old != stored.shown.audience).then(|| events::put(txn, room, &stored))?;
+        has_opened |= late::was_passed_over(&old, &stored.shown);
         Some(stored)
     });
-    Some(changed.max_by_key(|it| (it.place.index >= 0, it.place))?.shown.event)
+    let last = changed.max_by_key(|it| (it.place.index >= 0, it.place)).map(|it| it.shown.event);
+    Restated { last, has_opened }
 }

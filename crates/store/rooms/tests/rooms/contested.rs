@@ -115,3 +115,23 @@ fn our_change_of_state_is_sent_once_more_if_a_server_may_lack_its_parents() {
         assert_eq!(sent.filter(|it| it["content"]["body"] == "news").count(), times);
     }
 }
+
+#[test]
+fn our_answer_to_another_server_is_sent_once_more_if_it_is_the_last_word() {
+    for (has_third_server, is_last, times) in [(true, true, 2), (true, false, 1), (false, true, 1)]
+    {
+        let (mut scene, _) = Scene::joined(V11);
+        if !has_third_server {
+            scene.remote(member(BOB, BOB, "leave"));
+        }
+        scene.remote(message(ADMIN, "anyone there?"));
+        scene.send(message(ANN, "yes")).unwrap();
+        if !is_last {
+            scene.commit();
+            scene.send(message(ANN, "why?")).unwrap();
+        }
+        assert!(!scene.cites_after(true) && !scene.cites_after(true));
+        let sent = scene.sent_to("a.test").into_iter();
+        assert_eq!(sent.filter(|it| it["content"]["body"] == "yes").count(), times);
+    }
+}

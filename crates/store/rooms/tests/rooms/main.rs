@@ -1,5 +1,6 @@
 //! Room commands on a partition in memory, judged by the commits that sync would see.
 
+mod announcing;
 mod contested;
 mod costs;
 mod dishonest;

@@ -5,7 +5,7 @@ use halyard_model::{
     Membership::{Join, Leave},
     StateKey, Visibility,
 };
-use halyard_protocol::{history::ReadEvent, rooms::Walk};
+use halyard_protocol::{At, Viewer, history::ReadEvent, rooms::Walk};
 use ruma::RoomVersionId::V11;
 
 use crate::*;
@@ -278,4 +278,18 @@ fn a_shallow_branch_shows_a_kicked_user_nothing_that_was_written_after_the_kick(
     let audience = scene.partition.read(query).unwrap().unwrap().event.audience;
     assert!(audience.includes(ANN.try_into().unwrap(), Some(Join), false));
     assert!(!audience.includes(BEN.try_into().unwrap(), Some(Leave), true));
+}
+
+/// `fork <- {Ben joins, beside}`, in shared history. A known issue. This fails once it is fixed.
+#[test]
+fn a_message_beside_a_join_tells_the_joiner_that_he_was_a_member() {
+    let (mut scene, fork) = Scene::joined(V11);
+    scene.remote(member(BEN, BEN, "join"));
+    let memberships = [At { position: scene.seen, value: Some(Join) }];
+    let event = scene.history.add(&[&fork], message(BOB, "beside"));
+    scene.push(&[&event]);
+    let query = ReadEvent { room: scene.history.room.clone(), event };
+    let entry = scene.partition.read(query).unwrap().unwrap();
+    let viewer = Viewer { user: BEN.try_into().unwrap(), memberships: &memberships };
+    assert_eq!(viewer.membership_after(&entry), Some(Join));
 }

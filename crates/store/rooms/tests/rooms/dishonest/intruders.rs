@@ -21,7 +21,16 @@ fn merged(
     way_in: Draft,
     came_first: bool,
 ) -> (Option<Membership>, [bool; 2]) {
-    let (mut scene, _) = Scene::joined(V11);
+    merge_in(&mut Scene::joined(V11).0, ann, door, way_in, came_first)
+}
+
+fn merge_in(
+    scene: &mut Scene,
+    ann: u8,
+    door: Draft,
+    way_in: Draft,
+    came_first: bool,
+) -> (Option<Membership>, [bool; 2]) {
     if way_in.sender != CARA {
         scene.remote(setting(ADMIN, "join_rules", json!({ "join_rule": "invite" })));
     }
@@ -65,6 +74,16 @@ fn a_way_in_that_we_took_before_the_room_closed_costs_no_kick() {
 fn a_backdated_joiner_stays_if_no_user_of_ours_may_kick() {
     let outcome = merged(50, closing(), member(CARA, CARA, "join"), false);
     assert_eq!(outcome, (Some(Membership::Join), [false, true]));
+}
+
+#[test]
+fn a_backdated_joiner_whom_no_user_of_ours_may_kick_is_reported() {
+    for (ann, came_first, is_reported) in [(50, false, true), (50, true, false), (60, false, false)]
+    {
+        let (mut scene, _) = Scene::joined(V11);
+        merge_in(&mut scene, ann, closing(), member(CARA, CARA, "join"), came_first);
+        assert_eq!(scene.partition.contains("users may kick them"), is_reported);
+    }
 }
 
 #[test]

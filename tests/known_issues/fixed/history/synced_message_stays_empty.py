@@ -1,13 +1,15 @@
 """A server cannot keep another server's message from a device that syncs.
 
 Bob's server passes on Cat's message without its content, while her server cannot give it. Ann syncs, and then
-Cat's server sends it whole. With `--control` hers sends it first.
+Cat's server sends it whole. Her next sync must be `limited`, so that she pages to it. With `--control` hers sends it first.
 """
 
 from dataclasses import replace
 
 import aiohttp
-from common import CONTROL, CannotTell, federated, run, section, sync
+from forkcheck.common import escape
+
+from sync.common import CONTROL, CannotTell, federated, run, section, sync
 
 
 async def case(session: aiohttp.ClientSession) -> str | None:
@@ -22,9 +24,11 @@ async def case(session: aiohttp.ClientSession) -> str | None:
         it.third.graph.add(whole)
         if errors := await it.third.send([whole]):
             raise CannotTell(f"the message was turned down: {errors}")
-        answers = [first, await sync(it.ann, first["next_batch"])]
-        events = [event for answer in answers for event in section(answer, it.room).get("timeline", {}).get("events", [])]
-        return None if any(event["content"].get("body") == "hello" for event in events) else "no sync has the message's content"
+        later = section(await sync(it.ann, first["next_batch"]), it.room).get("timeline", {})
+        events = section(first, it.room)["timeline"]["events"] + later.get("events", [])
+        if later.get("limited"):
+            events += (await it.ann.must("GET", f"/rooms/{escape(it.room)}/messages?dir=b&from={later['prev_batch']}"))["chunk"]
+        return None if any(event["content"].get("body") == "hello" for event in events) else "no sync leads to the message's content"
 
 
 run(case)
