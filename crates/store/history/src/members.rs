@@ -86,7 +86,7 @@ pub fn later_turns(
         let is = theirs.membership();
         let [was_joined, is_joined] = [was, is].map(|it| it == Some(Membership::Join));
         let has_turned = was_joined != is_joined || (is_present(was) && !is_present(is));
-        (has_turned && (is_joined || theirs.departures().any(|it| later.is_new(it))))
+        (has_turned && (is_joined || theirs.departures().any(|it| !later.has(it))))
             .then_some((row.key.0, row.key.1, is_joined))
     })
 }
