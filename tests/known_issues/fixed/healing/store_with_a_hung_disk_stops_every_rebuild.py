@@ -11,7 +11,7 @@ import sys
 
 from cases import CONTROL, run
 from crowd import several
-from promises.client import Device, eventually, open_session
+from promises.client import Device, Json, eventually, open_session
 from promises.cluster import running
 from slow_disks import slow_disks
 
@@ -34,15 +34,15 @@ async def case() -> str | None:
             assert await eventually(has_joined, 60, 0.02)
             slow(cluster.nodes["store-6"], sync_ms=10**7)
             await asyncio.sleep(5)
-            # On a slow machine, some copies reach the sixth before its disk hangs. Those stay, which is a known issue.
-            groups = [it for it in (await cluster.status())["groups"] if it["name"] != "log"]
-            copied = {it["name"] for it in groups if it["replicas"].get("store-6", {}).get("phase") == "ready"}
             cluster.kill(dead, *["store-6"] * CONTROL)
 
+            def is_whole(group: Json) -> bool:
+                # A move may have ended before the disk hung. That replica stays, in whatever phase, which is a known issue.
+                had_arrived = "store-6" in group["replicas"] and not group["moving"]
+                return sum(group["replicas"].get(name, {}).get("phase") == "ready" for name in well) + had_arrived >= 3
+
             async def is_rebuilt() -> bool:
-                groups = {it["name"]: it["replicas"] for it in (await cluster.status())["groups"] if it["name"] != "log"}
-                ready = {group: sum(it.get(name, {}).get("phase") == "ready" for name in well) for group, it in groups.items()}
-                return all(count + (group in copied and not TIMED) >= 3 for group, count in ready.items())
+                return all(is_whole(it) for it in (await cluster.status())["groups"] if it["name"] != "log")
 
             return None if await eventually(is_rebuilt, 60 if TIMED else 300, 2) else "partitions still lack their third replica"
 
