@@ -283,3 +283,19 @@ fn a_restore_to_a_nearer_point_keeps_those_in_who_joined_in_between() {
         assert_eq!(play.server.membership(("ann", room)), Some(Membership::Join));
     }
 }
+
+#[test]
+fn a_departure_in_the_restored_points_last_commit_is_no_later_one() {
+    let mut play = Play::new(0);
+    let in_hall = |play: &mut Play, membership| {
+        play.world.now += 1;
+        play.server.move_to(play.world.now, ("ann", "hall"), membership);
+        play.server.date_commits(play.world.now);
+    };
+    in_hall(&mut play, Membership::Join);
+    in_hall(&mut play, Membership::Invite);
+    let moment = play.now();
+    in_hall(&mut play, Membership::Knock);
+    play.restore(&moment, None);
+    assert_eq!(play.server.membership(("ann", "hall")), Some(Membership::Invite));
+}

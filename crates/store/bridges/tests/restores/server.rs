@@ -233,13 +233,13 @@ impl Server {
         self.date_commits(world.now);
     }
 
-    fn move_to(&mut self, now: u64, seat: Seat, to: Membership) {
+    pub fn move_to(&mut self, now: u64, seat: Seat, to: Membership) {
         if rooms::move_to(self.rows.get_mut(), now, seat, to) {
             self.departures.insert((seat, now));
         }
     }
 
-    fn date_commits(&mut self, now: u64) {
+    pub fn date_commits(&mut self, now: u64) {
         let commits = self.rows.borrow().position().0 / 10;
         self.commits.resize(commits as usize, now);
     }
