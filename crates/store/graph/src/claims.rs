@@ -110,6 +110,9 @@ impl Graph<'_> {
                 {
                     let mut replaced = self.supersede(&orphan.pdu.fields.prev_events);
                     replaced.retain(|tip| !self.would_meddle_with(&orphan, tip));
+                    if orphan.no != self.first_live_tip() {
+                        self.spare_former_tips(&mut replaced);
+                    }
                     self.advance_tips(&replaced, None);
                 }
             } else if self.caveats(orphan.id()).is_on_claim {

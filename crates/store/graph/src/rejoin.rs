@@ -109,6 +109,30 @@ impl Graph<'_> {
         self.forest.with(resolved, kept)
     }
 
+    /// Whether the rejoin's state [skips](crate::skips) a value that current state has from a former tip. Anyone can have that
+    /// state resolved against the present at any time. So only the rejoin's own history then ends those tips.
+    pub(crate) fn needs_former_tips(&mut self) -> bool {
+        let Some(mut rejoin) = self.rejoin_with_former_tips() else { return false };
+        let mut changes = self.forest.diff(self.head.current, rejoin.state);
+        changes.retain(|slot| {
+            let mut former = self.head.tips.range(..rejoin.join.no);
+            slot.old != 0 && former.any(|(_, state)| self.forest.get(*state, slot.key) == slot.old)
+        });
+        rejoin.unfounded = self.unfounded(&rejoin, &changes);
+        changes.retain(|slot| self.takes_back(&rejoin, &self.node(slot.old)));
+        let upheld = self.forest.with(rejoin.state, changes.iter().map(|it| (it.key, it.old)));
+        !self.skips(upheld, rejoin.state).is_empty()
+    }
+
+    /// Leaves the former tips that are [needed](Self::needs_former_tips) out of those that an event has taken in.
+    pub(crate) fn spare_former_tips(&mut self, replaced: &mut Vec<Arc<Node>>) {
+        let first_live = self.first_live_tip();
+        let is_former = |it: &Arc<Node>| it.no < first_live && self.head.tips.contains_key(&it.no);
+        if replaced.iter().any(is_former) && self.needs_former_tips() {
+            replaced.retain(|it| it.no >= first_live);
+        }
+    }
+
     pub(crate) fn end_tips_before(&mut self, first: EventNo) {
         let later = self.head.tips.split_off(&first);
         for tip in std::mem::replace(&mut self.head.tips, later).into_keys() {

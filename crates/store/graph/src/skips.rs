@@ -8,7 +8,7 @@
 //! leave undisputed, judges the ban by it, and drops it. So such a state gets no more than the branch from
 //! before the skip would.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use halyard_model::Result;
 use itertools::Itertools;
@@ -66,6 +66,7 @@ impl Graph<'_> {
             let dropped = self.forest.diff(fair, resolved).into_iter().filter(|slot| {
                 self.forest.get(knew, slot.key) == slot.old
                     && self.forest.get(claimed, slot.key) != slot.old
+                    && !self.is_replaced(slot.old, claimed, fair)
             });
             let dropped = dropped.map(|slot| (slot.key, slot.old)).collect_vec();
             if dropped.is_empty() {
@@ -75,9 +76,20 @@ impl Graph<'_> {
         }
     }
 
+    /// Whether a `claimed` state has a later value in place of this one, whose sender may still set it. A resolution
+    /// can prefer the earlier of two, as it can on any branch.
+    fn is_replaced(&self, value: EventNo, claimed: State, rights: State) -> bool {
+        self.node_if(value).is_some_and(|value| {
+            value.slot.and_then(|slot| self.at_slot(claimed, slot)).is_some_and(|later| {
+                later.pdu.fields.depth > value.pdu.fields.depth
+                    && self.check_as_news(&later, rights).is_ok()
+            })
+        })
+    }
+
     /// The keys whose `given` value forbids an event that it has skipped, each with the oldest value that such
     /// an event cites. Those events are the values that we `knew` and it disputes, and their auth chains.
-    fn skips(&mut self, knew: State, given: State) -> BTreeMap<SlotNo, EventNo> {
+    pub(crate) fn skips(&mut self, knew: State, given: State) -> BTreeMap<SlotNo, EventNo> {
         let mut answers = BTreeMap::new();
         let mut is_given = |event: &Node| {
             *answers.entry(event.no).or_insert_with(|| self.has_or_follows(given, event))
@@ -93,7 +105,10 @@ impl Graph<'_> {
                 } else if let Some(slot) = cited.slot.filter(|_| cited.slot != event.slot)
                     && let Some(later) = self.at_slot(given, slot).filter(|it| it.no != cited.no)
                     && self.forbids(&later, &event)
-                    && self.came_after(&later, &event)
+                    && self
+                        .memberships_up_to(later)
+                        .take_while(|it| it.no > cited.no)
+                        .any(|it| self.came_after(&it, &event))
                 {
                     skips.entry(slot).and_modify(|it| *it = cited.no.min(*it)).or_insert(cited.no);
                 }
@@ -104,7 +119,7 @@ impl Graph<'_> {
     }
 
     /// For an event that has replaced one which `earlier` cites. Otherwise the two may have crossed.
-    fn came_after(&self, later: &Arc<Node>, earlier: &Node) -> bool {
+    fn came_after(&self, later: &Node, earlier: &Node) -> bool {
         later.pdu.fields.sender == earlier.pdu.fields.sender
             || later.auth.contains(&earlier.no)
             || later.states.is_some_and(|it| self.has_or_follows(it.before, earlier))

@@ -49,7 +49,7 @@ impl Graph<'_> {
             let resolved;
             (resolved, self.head.last_resolved) = self.resolve_near(states, self.head.current)?;
             self.head.current = self.upholding(resolved);
-            if self.head.current == resolved {
+            if self.head.current == resolved && !self.needs_former_tips() {
                 self.end_tips_before(self.first_live_tip());
             }
             self.resolutions.unsettled = false;
@@ -137,7 +137,10 @@ impl Graph<'_> {
     /// Ends the tips among `replaced`, whose states `tip` has taken in, or an existing tip if none.
     pub(crate) fn advance_tips(&mut self, replaced: &[Arc<Node>], tip: Option<&Node>) {
         self.note_stored_resolution();
-        let first_live = self.first_live_tip();
+        let (first_live, mut replaced) = (self.first_live_tip(), replaced.to_vec());
+        if tip.is_some() {
+            self.spare_former_tips(&mut replaced);
+        }
         let removed = distinct(replaced.iter().filter_map(|tip| self.head.tips.remove(&tip.no)));
         let added = tip.map(|tip| tip.states.expect("only a placed event is a tip").after);
         self.head.tips.extend(tip.map(|tip| tip.no).zip(added));

@@ -103,7 +103,8 @@ impl Graph<'_> {
         let cites = |tip: &u32| parents.contains(self.node(*tip).id());
         let cites_all_tips = footing.basis == Basis::Parents
             && self.head.tips.len() == parents.len()
-            && self.head.tips.keys().all(cites);
+            && self.head.tips.keys().all(cites)
+            && !self.needs_former_tips();
         if cites_all_tips {
             intake.present = footing.before;
         } else if is_exact {

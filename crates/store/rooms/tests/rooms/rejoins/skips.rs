@@ -103,6 +103,14 @@ fn a_host_that_has_a_parting_and_skips_what_preceded_it_drops_none_of_that() {
         let rejoin = scene.history.add(&[&withheld], member(ANN, ANN, "join"));
         scene.receive(scene.history.join(&rejoin));
         assert_kept(&scene, &known, parting, &case);
+        // Then it has its state resolved against our former tip, in one step or in two.
+        let beside = scene.history.add(&[&leave], message(DAN, "beside"));
+        let both = scene.history.add(&[&rejoin, &leave], message(DAN, "both"));
+        let merge = scene.history.add(&[&both, &beside], message(DAN, "merge"));
+        for event in [both, beside, merge] {
+            scene.push(&[&event]);
+            assert_kept(&scene, &known, parting, &case);
+        }
     }
 }
 
@@ -123,4 +131,46 @@ fn what_was_put_back_into_a_claim_goes_once_its_parents_bear_the_claim_out() {
     assert_eq!(scene.shown_state().get(&key), Some(&topic));
     scene.push(&[&crossed, &demotion, &merge]);
     assert_eq!(&scene.shown_state(), scene.history.state_after(&last));
+}
+
+#[test]
+fn an_invite_for_the_one_who_left_hides_no_skip() {
+    for version in VERSIONS {
+        let (mut scene, mut skipping) = Scene::parted(version.clone(), Parting::Leaves, true);
+        let (tip, known) = (scene.history.last(), scene.shown_state());
+        skipping.insert(StateKey::member(CARA), scene.history.append(member(DAN, CARA, "invite")));
+        let invited = scene.history.append(message(DAN, "withheld"));
+        let honest = scene.history.append(message(DAN, "honest"));
+        scene.receive(scene.claiming(&honest, &honest));
+        let merge = scene.history.add(&[&tip, &honest], message(DAN, "merge"));
+        scene.push(&[&merge]);
+        let lie = scene.history.add_claiming(&[&invited], message(DAN, "lie"), skipping);
+        scene.receive(scene.claiming(&lie, &lie));
+        assert_kept(&scene, &known, Parting::Leaves, &format!("version {version}"));
+    }
+}
+
+/// `Bob sets the rule <- he leaves <- (missing) the admin closes the room <- (missing) <- message`
+fn rule_after_an_honest_gap(version: RoomVersionId) -> Option<String> {
+    let (mut scene, _) = Scene::moderated(version);
+    scene.remote(setting(BOB, "join_rules", json!({"join_rule": "public", "by": "Bob"})));
+    scene.remote(member(BOB, BOB, "leave"));
+    scene.history.append(rule(ADMIN, "invite"));
+    scene.history.append(message(CARA, "missing"));
+    let last = scene.history.append(message(CARA, "later"));
+    scene.receive(scene.claiming(&last, &last));
+    scene.history.field(&scene.shown_state(), &StateKey::new("m.room.join_rules", ""), "join_rule")
+}
+
+#[test]
+fn a_leavers_value_that_a_true_claim_replaces_is_not_put_back() {
+    for version in [V2, V6, V10, V11] {
+        assert_eq!(rule_after_an_honest_gap(version).as_deref(), Some("invite"));
+    }
+}
+
+/// A known issue. In other versions it takes a Bob who stays.
+#[test]
+fn the_tip_before_a_gap_brings_back_a_weaker_users_join_rule() {
+    assert_eq!(rule_after_an_honest_gap(V12).as_deref(), Some("public"));
 }
