@@ -94,6 +94,9 @@ became of each decision.
 | [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |
 | [Amending a restore](amending-a-restore.md) | What a restore keeps of later times | Replaced for access by the next |
 | [One rule for restores](one-rule-for-restores.md) | A restore copies access whole, and closes what histories disagree on | Stands |
+| [What a witness knows](what-a-witness-knows.md) | An archive vouches for later logouts only up to its last whole point, and no evidence is never "no lag" | Stands |
+| [Unsafe defaults](unsafe-defaults.md) | Each default that could let someone in, leak or lose data, and what became of it | Stands |
+| [Refusing a cluster that is too old](refusing-a-cluster-that-is-too-old.md) | A node greets the others before it opens an older folder | Stands |
 
 ## Writes and stores
 
@@ -175,7 +178,8 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
-| [The tips from before a rejoin](tips-from-before-a-rejoin.md) | They are never cited or resolved | Stands |
+| [The tips from before a rejoin](tips-from-before-a-rejoin.md) | They are not resolved, and are cited only where that changes nothing | Stands |
+| [States that skip](states-that-skip.md) | A given state gets no more than the branch from before its skip | Stands |
 | [An event's place decides nothing else](place-decides-nothing-else.md) | Where a late event is listed decides neither who reads it nor when it is purged | Stands |
 | [Asking whether a server knows of us](asking-whether-a-server-knows-of-us.md) | We ask for a leave template until it does, and then fetch its users' devices again | Stands |
 | [Resolution costs what differs](resolution-costs-what-differs.md) | Resolve only the keys and auth chains that differ | Stands. The next replaced the call to ruma |
@@ -240,6 +244,7 @@ became of each decision.
 | [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | **Replaced** by [one queue](one-queue-by-own-delay.md) |
 | [One queue, by the node's own delay](one-queue-by-own-delay.md) | Work starts at the rate that keeps a node's line short, and classes share it | **In part.** The classes stand, and [rounds](work-in-rounds.md) replaced the rate |
 | [Why uneven machines collapsed, and a queue that works in rounds](work-in-rounds.md) | A quota starts in each pass through the ready work, so nothing waits on an idle node | Stands |
+| [Which waits take turns](which-waits-take-turns.md) | Where askers or dependencies share a wait it is a place, and why the others stay plain | Stands |
 | [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
 | [Takedowns without a read](takedowns-without-a-read.md) | A suspended account has no pass, and redacting scans instead of keeping an index | Stands |
 | [What the quotas drop](what-the-quotas-drop.md) | What can be lost after a 200, and the prices of keeping it |
@@ -304,6 +309,8 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
 | [The redesign on machines](the-redesign-on-machines.md) | Standbys, the queue and the planner on 30, 360, 370 and 1,000 small machines |
 | [At full size again](full-size-again.md) | The feeders, admission and cheaper loads, on one machine and on 370 |
+| [A regression that was mostly a world](a-regression-that-was-a-world.md) | Merges of files differ by world, and further goals on a quiet machine |
+| [Machines, with room and without a zone](machines-and-lost-zones.md) | All of Tern on 370 machines in three zones |
 | [Where the time goes at full size](where-the-time-goes.md) | Each phase of Tern on 370, 1,000 and 360 machines, beside its limit, and what stands in the way |
 
 ## Bugs

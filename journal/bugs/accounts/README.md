@@ -104,3 +104,9 @@
 | [A shut room ended a user's notices](a-shut-room-ended-a-users-notices.md) | Model-run tests of users' reports and of the fixes to access | Fixed |
 | [An invite outlived a deactivation](an-invite-outlived-a-deactivation.md) | Model-run test of accounts | Fixed |
 | [`whois` and the admin's list of devices were incomplete](whois-and-last-seen-were-incomplete.md) | Model-run test of accounts | Fixed |
+| [A store with a fast clock dropped every reset mail](a-fast-store-dropped-reset-mails.md) | Model-run test of the operator's tools | Fixed |
+| [One hung connection stopped an address's resets](a-hung-connection-stopped-resets.md) | Model-run test of the operator's tools | Fixed |
+| [A key query hid that it had got nothing from a server](a-key-query-hid-that-it-had-nothing.md) | A model-run reading of the journal | Fixed |
+| [An email address doubled the guesses at a password](an-address-doubled-the-guesses.md) | Model-run test of accounts | Fixed |
+| [The last release did not find an international address](the-last-release-missed-an-international-address.md) | Model-run test of the operator's tools | Fixed |
+| [Two errors of Dex signed a user out](two-errors-of-dex-signed-a-user-out.md) | A model-run test of sign-on | Fixed |

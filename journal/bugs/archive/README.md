@@ -70,3 +70,13 @@
 | [Expiry made a healthy archive refuse an old backup](expiry-blocked-an-old-backup.md) | Model-run test of the operator's tools | Fixed |
 | [Element could not scroll back after a restore](paging-failed-after-a-restore.md) | Model-run test of clients | Fixed |
 | [The way back from a finalize left the cluster isolated](the-way-back-left-the-archive-stopped.md) | Model-run test of the operator's tools | Fixed |
+| [A displaced cluster took over unchecked](a-displaced-cluster-took-over-unchecked.md) | Model-run test of the operator's tools | Fixed |
+| [A new archive without full copies hid the old one's logouts](a-new-archive-hid-the-old-ones-logouts.md) | Model-run test of the operator's tools | Fixed |
+| [A rehearsal's store joined a server that was restored from the same backup](a-rehearsal-joined-a-restored-server.md) | Model-run test of the operator's tools | Fixed |
+| [A restore claimed logouts that it lacked](a-restore-claimed-logouts-that-it-lacked.md) | Model-run test of the operator's tools | Fixed |
+| [A restore took rows that anyone could have written](a-restore-took-forged-rows.md) | A model-run reading of the manual | Fixed |
+| [A takeover beside an empty mount point undid logouts](a-takeover-beside-an-empty-mount.md) | Model-run test of the operator's tools | Fixed |
+| [An archive that no store reached seemed complete](an-archive-without-stores-seemed-complete.md) | Model-run test of the operator's tools | Fixed |
+| [A restore took an old departure for a later one](an-old-departure-was-taken-for-a-later-one.md) | Random test of restores | Fixed |
+| [One damaged object cost a restore every later logout](one-damaged-object-cost-every-logout.md) | A model-run reading of the journal | Fixed |
+| [A restore took the configured archive for a stranger's](the-configured-archive-was-taken-for-a-strangers.md) | A model-run random test of restores and moves of the archive | Fixed |

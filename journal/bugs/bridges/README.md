@@ -26,3 +26,5 @@
 | [A restore sends a bridge events again under new ids](a-restore-repeats-events.md) | Reading | Open |
 | [A refused registration logged users out](a-refused-registration-logged-users-out.md) | Independent test of the operator's tools | Fixed |
 | [A proxy's JSON string swallowed a transaction](a-proxys-json-string-swallowed-a-transaction.md) | Model-run test of connectors | Fixed |
+| [A bridge needed the partition of its number](a-bridge-needed-the-partition-of-its-number.md) | Model-run test of containment | Fixed |
+| [A proxy's JSON object swallowed a push and a transaction](a-proxys-json-object-swallowed-a-push.md) | Model-run test of connectors | Fixed |

@@ -81,3 +81,8 @@
 | [The log's lead kept returning to a full node](the-logs-lead-kept-returning.md) | Run on 1,000 machines | Fixed |
 | [A sync node that could not send stayed healthy, and a cut-off one kept its writes waiting](a-sync-node-that-cannot-send-stayed-healthy.md) | Model-run record of clients | Fixed |
 | [HAProxy's retries all went to a dead standby](haproxys-retries-all-went-to-a-dead-standby.md) | A fault test | Fixed |
+| [An event that was found still needed every partition](a-found-event-needed-every-partition.md) | Model-run test of containment | Fixed |
+| [A sync node that could not send stayed healthy, if all shared a zone](a-mute-sync-node-stayed-healthy-in-one-zone.md) | Model-run test of the record | Fixed |
+| [A test raced with the deal after a pause of all](a-test-raced-with-the-deal-after-a-pause-of-all.md) | CI | Fixed |
+| [Readers never left a deaf relay on slow links](readers-never-left-a-deaf-relay-on-slow-links.md) | Model-run test of the record | Fixed |
+| [Tests that failed now and then](tests-that-failed-now-and-then.md) | CI and by loops on a busy machine | Fixed |

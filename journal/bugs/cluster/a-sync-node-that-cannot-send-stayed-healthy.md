@@ -31,4 +31,4 @@ Nothing while the log answers. After half a second without any sign, a sync node
 ## Test
 
 `sync_node_that_cannot_send_stays_healthy.py` and `write_waits_on_a_cut_off_sync_node.py`, in `tests/known_issues/fixed/healing/`.
-`only_nodes_of_other_zones_are_witnesses_and_only_if_one_could_take_over` is in `crates/base/cluster/src/reach.rs`.
+`witnesses_are_of_other_zones_if_one_there_could_take_over_and_none_if_nobody_could` is in `crates/base/cluster/src/reach.rs`.

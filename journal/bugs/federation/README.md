@@ -149,3 +149,17 @@
 | [The host of a rejoin lifted a ban by the banned user's older rights](a-rejoin-host-lifts-a-ban-by-older-rights.md) | Model-run reading of the code | Fixed |
 | [Another server's first message in a room passed two fences on each worker](a-rooms-first-message-passed-two-fences.md) | Model-run plays of lived-in Tern | In part |
 | [A typist in a dead partition's room held up all typing](a-dead-rooms-typist-held-up-all-typing.md) | Model-run test of pushes | Fixed |
+| [A ban that followed an invite was dropped by the banned user's server](a-ban-behind-an-invite-was-dropped.md) | Model-run test of forks | Fixed |
+| [A banned moderator set a new key at a rejoin](a-banned-moderator-set-a-new-key-at-a-rejoin.md) | Model-run test of forks | Fixed |
+| [A banned user read what our user said after a rejoin](a-banned-user-read-what-followed-a-rejoin.md) | Model-run test of forks | Fixed |
+| [A claimed state dropped a leaver's ban, encryption and power levels](a-claim-dropped-a-leavers-changes.md) | Model-run test of forks | Fixed |
+| [A new server waited among hung ones](a-new-server-waited-among-hung-ones.md) | Reading the budget of open files | Fixed |
+| [A rejoin's host dropped our user's changes](a-rejoin-host-dropped-our-users-changes.md) | Model-run test of forks | Fixed |
+| [A join rule that had been replaced was put back into a true claim](a-replaced-join-rule-was-put-back.md) | Model-run test of dishonest servers | Fixed |
+| [One user's slow join held up all that its server sent](a-slow-join-held-up-its-server.md) | Model-run test of real peers | Fixed |
+| [An intruder whom nobody could kick stayed unreported](an-intruder-stayed-unreported.md) | A model's reading of the known issues | Fixed |
+| [An invite hid a claim's skip](an-invite-hid-a-skip.md) | Model-run test of dishonest servers | Fixed |
+| [Changes that a rejoin left out came in later](left-out-changes-came-in-later.md) | Model-run test of forks | Fixed |
+| [One message ended what a rejoin upheld](one-message-ended-what-a-rejoin-upheld.md) | Model-run test of dishonest servers | Fixed |
+| [Power levels that we had only stored counted as known](stored-power-levels-counted-as-known.md) | Model-run test of forks | Fixed |
+| [Synapse dropped our last answer](synapse-dropped-our-last-answer.md) | [random honest use](../../playing-honest-use.md) | Fixed |

@@ -93,3 +93,6 @@
 | [A search waited for what it did not need](a-search-waited-for-what-it-did-not-need.md) | Model-run test of search and presence | Fixed |
 | [Search missed common emoji, and words beside a sign](search-missed-emoji-and-marked-words.md) | Model-run tests of outside programs and of users' reports | Fixed |
 | [Messages that 0.6.0 had stored stayed open to former members](the-last-release-had-opened-later-messages.md) | Model-run test of late history | Fixed |
+| [A device kept a message empty, or never got it](a-change-behind-a-device-told-nobody.md) | Model-run test of forks | Fixed |
+| [A later stay opened shared history only while it lasted](a-later-stay-opened-shared-history-only-while-it-lasted.md) | Model-run test of the operator's tools | Fixed |
+| [Search missed words beside unseen spaces and raised digits](search-missed-words-beside-unseen-spaces.md) | Model-run test of reading | Fixed |

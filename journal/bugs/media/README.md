@@ -20,3 +20,7 @@
 | [Previews of a page of zero bytes took gigabytes](a-page-of-zeros-takes-gigabytes.md) | Model-run test of odd and oversized input | Fixed |
 | [A refused upload replaced the file's record](a-refused-upload-replaced-the-record.md) | Model-run test of accounts | Fixed |
 | [A request that was under way outlived its right](a-right-ended-during-a-wait.md) | Model-run tests of accounts and of recorded requests | Fixed |
+| [Files that were still to come held their server's places](awaited-files-held-a-servers-places.md) | Model-run tests of users' reports and of outside programs | Fixed |
+| [One slow link stopped everyone's previews](one-slow-link-stopped-all-previews.md) | Model-run test of accounts | Fixed |
+| [Previews garbled pages that browsers read](previews-garbled-pages.md) | Model-run tests of outside software and of users' reports | Fixed |
+| [Previews lacked ordinary pictures](previews-lacked-pictures.md) | Model-run tests of outside software | Fixed |

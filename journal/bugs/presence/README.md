@@ -8,3 +8,6 @@
 | [A dead partition or a broken link held up everyone's presence](one-fault-holds-up-everyone.md) | Model-run tests of presence | Fixed |
 | [Other servers missed presence, and we dropped theirs](other-servers-miss-presence.md) | Model-run test of presence | Fixed |
 | [A stored status message reached no sync](status-message-reaches-no-sync.md) | Model-run tests of presence | Fixed |
+| [A dead partition held up the presence of live rooms](a-dead-partition-held-up-live-rooms.md) | Model-run test of reading | Fixed |
+| [A status message from after a parting was sent](a-message-from-after-a-parting-was-sent.md) | Model-run test of reading | Fixed |
+| [A replaced status message came back](a-replaced-message-came-back.md) | Model-run record under faults | Fixed |

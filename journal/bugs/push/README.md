@@ -31,3 +31,5 @@
 | [An old outage gave a new push up](an-old-outage-gives-a-push-up.md) | Model-run test of weeks of running | Fixed |
 | [A silenced event counted as unread](a-silenced-event-counted-as-unread.md) | Model-run test of connectors | Fixed |
 | [A dead partition's pushers took every place](a-dead-partitions-pushers-took-every-place.md) | Model-run test of pushes | Fixed |
+| [A badge lost a missed call](a-badge-lost-a-missed-call.md) | Model-run test of reading | Fixed |
+| [Hung calls held a gateway's places](hung-calls-held-a-gateways-places.md) | Model-run test of pushes | Fixed |

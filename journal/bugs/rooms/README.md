@@ -53,3 +53,4 @@
 | [A repeated notice undid a leave](a-repeated-notice-undid-a-leave.md) | Model-run test of what users report about other servers | Fixed |
 | [A takeover undid another change of the levels](a-takeover-undid-a-change-of-levels.md) | Model-run test of accounts | Fixed |
 | [An upgrade was not ordered with its user's writes of the levels](an-upgrade-was-not-ordered-with-the-levels.md) | Model-run test of a record under faults | Fixed |
+| [Delayed events that were due kept asking for their turn](due-delayed-events-kept-asking.md) | Model-run test of limits | Fixed |

@@ -64,3 +64,6 @@
 | [Batches stayed with a slow disk](batches-stayed-with-a-slow-disk.md) | Model-run test of storage | Fixed |
 | [One user's reads filled the batches](one-users-reads-filled-the-batches.md) | Model-run test of storage | Fixed |
 | [Stuck catch-ups took every place](stuck-catch-ups-took-every-place.md) | Model-run test of standbys | Fixed |
+| [An opened room kept an old receipt](an-opened-room-kept-an-old-receipt.md) | Model-run test of reading | Fixed |
+| [Each room that a rule named had a copy of all rules](each-muted-room-copied-all-rules.md) | Reading the fix for large push rules | Fixed |
+| [First syncs that needed a dead partition kept memory, and invitees' kept places](stuck-first-syncs-kept-memory-and-places.md) | Model-run test of limits | Fixed |
