@@ -198,6 +198,21 @@ async fn after_a_restart_of_all_nobody_stays_online_who_has_gone() {
     assert_eq!([1, 2].map(|user| world.message_seen(ann, user)), [Some("out"); 2]);
 }
 
+/// A known issue.
+#[tokio::test(start_paused = true)]
+async fn after_a_restart_of_all_a_new_message_takes_over_five_seconds() {
+    let mut world = World::new(2);
+    world.set_members("room", 0..2);
+    let [_, bob] = [0, 1].map(|user| world.connect(user, user));
+    world.play(12).await;
+    (0..2).for_each(|nth| world.restart(nth));
+    world.set_message(0, Some("new"));
+    world.play(5).await;
+    assert_eq!(world.message_seen(bob, 0), None);
+    world.play(10).await;
+    assert_eq!(world.message_seen(bob, 0), Some("new"));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_device_gets_few_answers_however_many_come_and_go_and_a_crowd_comes_in_pages() {
     let mut world = World::new(3);
