@@ -20,4 +20,4 @@ At most one more read of the store after each call in a room.
 
 ## Test
 
-None in CI, since the two readings of memory cannot be held apart from outside.
+`a_call_that_comes_just_after_the_counts_were_read_is_in_the_next_badge` in `crates/api/push/src/badge.rs`.

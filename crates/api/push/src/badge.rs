@@ -51,22 +51,35 @@ impl Share {
         let calls_before = held
             .and_then(|it| it.newest_totals())
             .map(|totals| totals.calls_before.map_or(totals.tally.notifying + 1, u64::from));
+        let ask_store = async {
+            let _place = shared.place_to_read(room.as_str()).await;
+            let query = CountBadge { room: room.into(), user: reader.user().into(), rules };
+            Box::pin(shared.ctx.cluster.read(&shared.ctx.feed.current(), query)).await
+        };
+        self.settle(unread, calls_before, ask_store).await
+    }
+
+    /// A call may have come between the readings of `unread` and of `calls_before`.
+    async fn settle(
+        &mut self,
+        unread: Option<Unread>,
+        calls_before: Option<u64>,
+        ask_store: impl Future<Output = Result<Badge>>,
+    ) -> Result<()> {
         let has_no_calls = |unread: &Unread| {
             calls_before.is_some_and(|it| it <= self.no_calls_before || !unread.may_have_before(it))
         };
-        self.counted = match unread.filter(has_no_calls) {
-            Some(unread) => Badge { unread: unread.total().notifications, missed_calls: 0 },
+        match unread.filter(has_no_calls) {
+            Some(unread) => {
+                self.counted = Badge { unread: unread.total().notifications, missed_calls: 0 }
+            }
             None => {
-                let _place = shared.place_to_read(room.as_str()).await;
-                let query = CountBadge { room: room.into(), user: reader.user().into(), rules };
-                let badge =
-                    Box::pin(shared.ctx.cluster.read(&shared.ctx.feed.current(), query)).await?;
+                self.counted = ask_store.await?;
                 // Only this count is later than `calls_before`, and so can vouch for it.
                 self.no_calls_before =
-                    calls_before.filter(|_| badge.missed_calls == 0).unwrap_or(0);
-                badge
+                    calls_before.filter(|_| self.counted.missed_calls == 0).unwrap_or(0);
             }
-        };
+        }
         self.is_current = true;
         Ok(())
     }
@@ -111,5 +124,25 @@ impl Counter {
         }
         let sum = |part: fn(&Badge) -> u64| shares.iter().map(|it| part(&it.1.counted)).sum();
         Ok(Some(Badge { unread: sum(|it| it.unread), missed_calls: sum(|it| it.missed_calls) }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_call_that_comes_just_after_the_counts_were_read_is_in_the_next_badge() {
+        let (mut share, mut with_call) = (Share::default(), Unread::default());
+        with_call.main.count.notifications = 1;
+        for unread in [Unread::default(), with_call] {
+            let stored = ready(Ok(Badge { unread: 1, missed_calls: 1 }));
+            share.settle(Some(unread), Some(2), stored).now_or_never().unwrap().unwrap();
+        }
+        assert_eq!(share.counted.missed_calls, 1);
     }
 }
