@@ -36,7 +36,7 @@ This is the same twelfth with ten rooms for each account (`--steps 0.5x15,1x60 -
 | The third is cut off | 3.0, 2.9, 2.7; 2.8, 2.5, 2.5 | **2.5, 2.7, 2.4; 2.1, 2.5**, 1.9 | 2 |
 
 A cut costs about 0.4 s less, a kill a little more, and the goal is missed. **The calm peak is 12% dearer here, and the stores 24%.** The runs above did not show it.
-We later found that [each world's merges](a-regression-that-was-a-world.md) make a difference of that size.
+We later found that [a world's merges](a-regression-that-was-a-world.md) can make such a difference on the stores.
 
 ## On 370 machines
 
