@@ -139,7 +139,8 @@ fn in_order(txn: &mut Txn, id: &DelayId) -> Result<()> {
     txn.in_order(&["delayed", &id.name])
 }
 
-/// The worker is not told. Its claim comes early, and it waits again.
+/// The worker's claim comes early, and it waits again. It is told only of one that was due, for which
+/// it may be waiting in line.
 fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
     let delayed = find(txn, &id)?;
     if delayed.stage != Stage::Scheduled {
@@ -152,6 +153,7 @@ fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
     DELAYED.without_undo().put(txn, (&id.user, &id.name), &restarted);
     if was_due {
         announce_first(txn, &id.user, &restarted.room);
+        txn.enqueue(&AnnounceDelayed(id));
     }
     Ok(())
 }

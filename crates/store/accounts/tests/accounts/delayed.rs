@@ -111,7 +111,22 @@ fn the_next_in_line_is_announced_when_the_first_is_restarted_or_set_aside() {
     let aside = SetInviteAside { id: id("invite") };
     assert_eq!(announced(&mut store, |it| it.write(aside).unwrap()), ["first"]);
     let restart = RestartDelayed { id: id("first") };
-    assert_eq!(announced(&mut store, |it| it.write(restart).unwrap()), ["second"]);
+    assert_eq!(announced(&mut store, |it| it.write(restart).unwrap()), ["second", "first"]);
+}
+
+#[test]
+fn an_event_that_is_restarted_while_it_waits_in_line_is_announced() {
+    let mut store = with_devices(&[]);
+    for order in
+        [order("first", "!a:b", 0), order("behind", "!a:b", 0), order("far", "!a:b", 3_600_000)]
+    {
+        store.write(order).unwrap();
+    }
+    assert!(matches!(claim(&mut store, "behind"), Claim::Early { .. }));
+    let mut restart =
+        |name| announced(&mut store, |it| it.write(RestartDelayed { id: id(name) }).unwrap());
+    assert_eq!(restart("behind"), ["first", "behind"]);
+    assert!(restart("far").is_empty());
 }
 
 #[test]
