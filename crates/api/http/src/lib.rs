@@ -34,7 +34,7 @@ mod tally;
 pub use admin::admin_post;
 pub use asker::{Asker, WithAsker};
 pub use batches::{Entries, Mail};
-pub use body::{discard as discard_body, read as read_body};
+pub use body::{Arrival, HeadLength, Source, discard as discard_body, read as read_body};
 pub use bridged::{WithFields, WithToken};
 pub use choice::check_choice;
 pub use endpoint::{Undecoded, parameters};

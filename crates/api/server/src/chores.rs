@@ -3,16 +3,16 @@
 //! We read each request's head. A sync or a frequent write is answered here. `hyper` is set up for
 //! each other request, because its buffers are many times the size of all else that a parked poll holds.
 
-use std::{future::poll_fn, io, pin::pin, sync::Arc};
+use std::{io, pin::pin, sync::Arc};
 
 use halyard_budget::{self as budget, Class};
-use halyard_http::{ApiError, Call, Refusal, Shortcuts};
+use halyard_http::{ApiError, Arrival, Call, PeerAddress, Refusal, Source};
 use halyard_model::{Error, Result};
 use http::StatusCode;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use crate::{
-    connection::{Connection, IDLE_TIMEOUT, Server, Stage},
+    connection::{Connection, Server, Stage},
     head::{self, Head},
     response::{Response, plain},
     routed,
@@ -64,7 +64,7 @@ impl Connection {
         let server = &*self.server.clone();
         let head = tokio::select! {
             biased;
-            head = read_head(&mut self.socket, &server.shortcuts, &mut self.sync) => head?,
+            head = read_head(server, &mut self.socket, self.peer, &mut self.sync) => head?,
             () = self.alarm.rung(&server.drain) => return Ok(false),
         };
         if !matches!(head, Ok(Head::Repeat(_))) {
@@ -80,27 +80,53 @@ impl Connection {
                 self.socket.consume(length);
                 self.answer_frequent(server, call).await
             }
-            Ok(Head::Other(length)) => {
+            Ok(Head::Other(length, head_length)) => {
                 let length = length.filter(|_| !server.drain.has_begun());
-                let served = Box::pin(routed::serve(server, &mut self.socket, self.peer, length));
+                let served = Box::pin(routed::serve(
+                    server,
+                    &mut self.socket,
+                    self.peer,
+                    length,
+                    head_length,
+                ));
                 let goes_on = served.await?;
                 self.await_request(Instant::now());
                 Ok(goes_on)
             }
-            Err(error) => {
-                let refusal = refusal(error, Instant::now(), &mut self.socket).await;
-                Box::pin(self.socket.refuse(refusal)).await.map(|()| false)
-            }
+            Err(error) => Box::pin(self.refuse(error)).await,
         }
+    }
+
+    /// For a request that has not been read to its end.
+    async fn refuse(&mut self, error: Error) -> io::Result<bool> {
+        let refusal = refusal(error, Instant::now(), &mut self.socket).await;
+        self.socket.refuse(refusal).await.map(|()| false)
     }
 
     async fn take_in_sync(&mut self, head_length: usize) -> io::Result<bool> {
         let length = head_length + self.sync.as_ref().map_or(0, SyncRequest::body_length);
         if self.socket.unread().len() < length {
-            Box::pin(timeout(IDLE_TIMEOUT, self.socket.receive_until(length))).await??;
+            match Box::pin(self.await_body(head_length, length)).await {
+                Ok(received) => received?,
+                Err(error) => return Box::pin(self.refuse(error)).await,
+            }
         }
         self.begin_poll(head_length, Instant::now());
         Ok(true)
+    }
+
+    async fn await_body(&mut self, head_length: usize, length: usize) -> Result<io::Result<()>> {
+        let (server, peer) = (&*self.server, self.peer);
+        let access = self.sync.as_ref().and_then(|it| it.asked.as_ref().ok()).map(|it| &it.access);
+        // What was parsed from the head may be as long as the head.
+        let held = |socket: &Socket| {
+            let source = Source { token: access.cloned(), address: server.client(socket, peer) };
+            (socket.held().max(length) + head_length, source)
+        };
+        let mut arrival = Arrival::begin(&server.ctx);
+        arrival
+            .wait(&mut self.socket, |socket, cx| socket.poll_receive_until(cx, length), held)
+            .await
     }
 
     async fn answer_frequent(&mut self, server: &Server, call: Box<Call<'_>>) -> io::Result<bool> {
@@ -190,20 +216,37 @@ impl Connection {
 }
 
 async fn read_head<'a>(
+    server: &'a Server,
     socket: &mut Socket,
-    shortcuts: &'a Shortcuts,
+    peer: PeerAddress,
     last: &mut Option<SyncRequest>,
 ) -> io::Result<Result<Head<'a>>> {
     if let Some(length) = last.as_mut().and_then(|last| last.repeat(socket.unread())) {
         return Ok(Ok(Head::Repeat(length)));
     }
-    let mut seen = 0;
+    if let Some(head) = head::parse(socket.unread(), 0, &server.shortcuts).transpose() {
+        return Ok(head);
+    }
+    Box::pin(await_head(server, socket, peer)).await
+}
+
+/// It is charged to the peer even if that is a proxy. A proxy passes a head on whole, so none is slow.
+async fn await_head<'a>(
+    server: &'a Server,
+    socket: &mut Socket,
+    PeerAddress(address): PeerAddress,
+) -> io::Result<Result<Head<'a>>> {
+    let mut arrival = Arrival::begin(&server.ctx);
+    let held = |socket: &Socket| (socket.held(), Source { token: None, address });
     loop {
-        if let Some(head) = head::parse(socket.unread(), seen, shortcuts).transpose() {
+        let seen = socket.unread().len();
+        match arrival.wait(socket, Socket::poll_receive, held).await {
+            Ok(received) => received?,
+            Err(error) => return Ok(Err(error)),
+        }
+        if let Some(head) = head::parse(socket.unread(), seen, &server.shortcuts).transpose() {
             return Ok(head);
         }
-        seen = socket.unread().len();
-        poll_fn(|cx| socket.poll_receive(cx)).await?;
     }
 }
 

@@ -36,8 +36,8 @@ use crate::{
     sync::SyncRequest,
 };
 
-/// How long a connection may sit between requests, or take to send a request's head.
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// How long a connection may go without a whole request head.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// What all connections share.
 pub struct Server {

@@ -19,8 +19,8 @@ pub enum Head<'a> {
     Repeat(usize),
     /// With the length of the whole request, all of which is here.
     Frequent(Box<Call<'a>>, usize),
-    /// The whole request's length, if the head states it.
-    Other(Option<u64>),
+    /// The whole request's length, if the head states it, and the length of its head.
+    Other(Option<u64>, usize),
 }
 
 /// `None` if more must arrive. The first `seen` bytes were found too few before.
@@ -98,7 +98,8 @@ fn classify(request: &Request, head: &[u8]) -> Head<'static> {
             *length <= sliding::LARGEST_USUAL_BODY && headers.all("expect").count() == 0
         })
         .and_then(|length| Some((sliding::dialect_at(path)?, length as u32)));
-    let other = Head::Other(body_length.and_then(|body| body.checked_add(head.len() as u64)));
+    let other =
+        Head::Other(body_length.and_then(|body| body.checked_add(head.len() as u64)), head.len());
     if sliding_body.is_none() && (!is_sync || request.method != Some("GET")) {
         return other;
     }
@@ -183,7 +184,9 @@ mod tests {
     fn a_request_has_a_length_only_if_its_head_leaves_no_doubt() {
         let body_length = |headers: &str| {
             let head = format!("PUT /a HTTP/1.1\r\n{headers}\r\n");
-            let Ok(Some(Head::Other(length))) = parse(head.as_bytes(), 0) else { panic!("{head}") };
+            let Ok(Some(Head::Other(length, _))) = parse(head.as_bytes(), 0) else {
+                panic!("{head}")
+            };
             length.map(|length| length - head.len() as u64)
         };
         assert_eq!(body_length(""), Some(0));

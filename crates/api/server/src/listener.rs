@@ -177,7 +177,7 @@ pub async fn serve(
 async fn turn_away(server: Arc<Server>, mut socket: Socket, peer: PeerAddress) -> io::Result<()> {
     timeout(REFUSAL_TIMEOUT, socket.receive_until(HEALTH_CHECK.len())).await.unwrap_or(Ok(()))?;
     if socket.unread().starts_with(HEALTH_CHECK) {
-        let answering = pin!(routed::serve(&server, &mut socket, peer, None));
+        let answering = pin!(routed::serve(&server, &mut socket, peer, None, 0));
         return timeout(
             REFUSAL_TIMEOUT,
             server.ctx.cluster.network().resources().serve(Class::Delivery, answering),
@@ -207,13 +207,17 @@ impl Server {
 
     /// Counts a proxy's connection for the client whose request has just come by it, once that may matter.
     pub fn note_client(&self, socket: &Socket, peer: PeerAddress) {
-        if self.is_crowded.load(Relaxed) && self.holder(peer).is_none() {
-            let hops = head::forwarded_for(socket.unread()).into_iter();
-            let client = client_behind(&self.ctx.settings, peer.0, hops);
-            if let Some(holder) = self.holder(PeerAddress(client)) {
-                self.holders.lock().add(holder, socket.connection().0);
-            }
+        if self.is_crowded.load(Relaxed)
+            && self.holder(peer).is_none()
+            && let Some(holder) = self.holder(PeerAddress(self.client(socket, peer)))
+        {
+            self.holders.lock().add(holder, socket.connection().0);
         }
+    }
+
+    /// Who sent the head that the unread bytes start with.
+    pub fn client(&self, socket: &Socket, peer: PeerAddress) -> IpAddr {
+        client_behind(&self.ctx.settings, peer.0, head::forwarded_for(socket.unread()).into_iter())
     }
 
     /// Ends a connection of an address that has more than `peer`, as if its client had hung up.

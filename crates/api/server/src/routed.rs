@@ -8,7 +8,7 @@ use std::{
 
 use futures::FutureExt;
 use halyard_budget::{charged, memory_for};
-use halyard_http::PeerAddress;
+use halyard_http::{HeadLength, PeerAddress};
 use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::TokioIo;
 use tokio::{
@@ -26,12 +26,14 @@ pub async fn serve(
     socket: &mut Socket,
     peer: PeerAddress,
     length: Option<u64>,
+    head_length: usize,
 ) -> io::Result<bool> {
     let answered = Notify::new();
     let connection = socket.connection();
     let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(peer);
         request.extensions_mut().insert(connection);
+        request.extensions_mut().insert(HeadLength(head_length));
         let answering =
             halyard_cluster::effects::of_request(server.router.clone().oneshot(request));
         answering.inspect(|_| answered.notify_one())

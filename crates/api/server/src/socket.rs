@@ -84,6 +84,11 @@ impl Socket {
         &self.unread
     }
 
+    /// The memory that the unread bytes take.
+    pub fn held(&self) -> usize {
+        self.unread.capacity()
+    }
+
     pub fn consume(&mut self, bytes: usize) {
         self.unread.advance(bytes);
         if self.unread.is_empty() {

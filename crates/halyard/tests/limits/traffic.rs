@@ -244,14 +244,18 @@ async fn a_client_that_goes_quiet_is_dropped() -> Result<()> {
     assert_eq!(between_requests.outcome().await?, "200");
     let mut in_body = Connection::begin(&server, LOGIN, &[length(100)]).await?;
     in_body.send("{").await?;
+    let sliding = "POST /_matrix/client/v4/sync";
+    let mut in_sliding_body = Connection::begin(&server, sliding, &[length(100)]).await?;
 
     // It asks without ever reading, until the answers have filled the buffers both ways.
     let mut deaf = Connection::open(&server).await?;
     let requests = format!("{VERSIONS} HTTP/1.1\r\nhost: test\r\n\r\n").repeat(1000);
     timeout(PATIENCE, async { while deaf.send(&requests).await.is_ok() {} }).await?;
 
-    assert_eq!(in_body.outcome().await?, "408 M_UNKNOWN");
-    for mut connection in [silent, in_head, between_requests, in_body] {
+    for unfinished in [&mut in_head, &mut in_body, &mut in_sliding_body] {
+        assert_eq!(unfinished.outcome().await?, "408 M_UNKNOWN");
+    }
+    for mut connection in [silent, in_head, between_requests, in_body, in_sliding_body] {
         timeout(PATIENCE, connection.0.read_to_end(&mut Vec::new())).await??;
     }
     Ok(())

@@ -3,10 +3,14 @@
 Eve asks for a thumbnail of 8 MB on 150 connections, and reads nothing. With `--far` she asks for 30 files of 45 MiB on another
 server. With `--stranger` she has no account, and sends all but the last byte of 250 KB on 2,500 connections. The node must stay within
 its budgets, and so refuse most of the stranger's bodies before their time is up. With `--control` there is one connection.
+
+With `--heads` the stranger spends her share on 1,000 unfinished requests of 60 KB heads and 16 KB bodies. Her unfinished heads and
+sliding syncs must then be refused too. Slow clients who come from the same address, as behind a proxy, must be served.
 """
 
 # Also: --far
 # Also: --stranger
+# Also: --heads
 
 import asyncio
 import os
@@ -24,6 +28,7 @@ from lone import lone, web_site
 from promises.client import API, Device, eventually
 
 FAR, STRANGER = "--far" in sys.argv, "--stranger" in sys.argv
+SLIDING = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync"
 MANY, MOST_MIB = (30, 1100) if FAR else (2500 if STRANGER else 150, 500)
 
 
@@ -53,8 +58,54 @@ def send(url: str, request: bytes) -> socket.socket:
     return it
 
 
+def whole(line: str, body_bytes: int, header: str = "Accept: */*") -> bytes:
+    return f"{line} HTTP/1.1\r\nHost: x\r\n{header}\r\nContent-Length: {body_bytes}\r\n\r\n".encode() + b"{}".ljust(body_bytes)[:body_bytes]
+
+
+async def first_statuses(sockets: list[socket.socket], count: int) -> set[bytes]:
+    answers = select.poll()
+    for it in sockets:
+        answers.register(it, select.POLLIN)
+
+    async def enough_have_an_answer() -> bool:
+        return len(answers.poll(0)) >= count
+
+    assert await eventually(enough_have_an_answer, 90, 0.1), "the node answers nobody"
+    return {os.read(it, 12)[9:] for it, _ in answers.poll(0)}
+
+
+async def heads() -> str | None:
+    async with lone() as site:
+        ann, query, kept = await site.user("ann"), "?pos=" + "a" * 60_000, []
+
+        async def begin(requests: list[bytes]) -> list[socket.socket]:
+            kept.append(await asyncio.to_thread(lambda: [send(ann.url, it[:-1]) for it in requests]))
+            return kept[-1]
+
+        honest = [
+            whole("GET /_matrix/client/versions", 0),
+            whole(f"POST {SLIDING}", 40_000, f"Authorization: Bearer {ann.token}"),
+            whole(f"POST {API}/register{query}", 2, "X-Forwarded-For: 192.0.2.1"),
+        ]
+        for name, request, many in [
+            ("long heads", whole(f"PUT {API}/sendToDevice/x/1{query}", 16_000), 1000),
+            ("unfinished heads", whole(f"GET /{query}", 0), 50),
+            ("sliding syncs", whole(f"POST {SLIDING}", 81_000), 50),
+        ]:
+            slow = await begin(honest)
+            if not CONTROL and (statuses := await first_statuses(await begin([request] * many), many // 5)) != {b"429"}:
+                return f"a stranger's {name} get {statuses}"
+            for it, rest in zip(slow, honest, strict=True):
+                it.sendall(rest[-1:])
+            if not (statuses := await first_statuses(slow, len(slow))) <= {b"200", b"401", b"403"}:
+                return f"beside a stranger's {name}, others get {statuses}"
+        return None
+
+
 async def case() -> str | None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    if "--heads" in sys.argv:
+        return await heads()
     video = b"--b\r\nContent-Type: application/json\r\n\r\n{}\r\n--b\r\n\r\n" + b"v" * (FAR * 45 << 20) + b"\r\n--b--\r\n"
     served = asyncio.Semaphore(0)
 
