@@ -309,7 +309,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
 | [The redesign on machines](the-redesign-on-machines.md) | Standbys, the queue and the planner on 30, 360, 370 and 1,000 small machines |
 | [At full size again](full-size-again.md) | The feeders, admission and cheaper loads, on one machine and on 370 |
-| [A regression that was mostly a world](a-regression-that-was-a-world.md) | Merges of files differ by world, and further goals on a quiet machine |
+| [A regression that was partly a world](a-regression-that-was-a-world.md) | A world's merges explain one comparison's dearer stores. The calm peak is still 8% dearer, which is not traced |
 | [Machines, with room and without a zone](machines-and-lost-zones.md) | All of Tern on 370 machines in three zones |
 | [Where the time goes at full size](where-the-time-goes.md) | Each phase of Tern on 370, 1,000 and 360 machines, beside its limit, and what stands in the way |
 

@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+[The latest run](machines-and-lost-zones.md#the-run) has a table of its own, with more workers and with lost zones.
+
 ## On 370 machines, with feeders and admission
 
 This is all of `workloads/tern.toml` in [one run](full-size-again.md#on-370-machines), on 240 nodes and 130 simulators. The limits and the shares of time are counted as [below](#how-the-limits-were-counted), and those of the merge, the wake-up and the restart are the ones for 360 machines.

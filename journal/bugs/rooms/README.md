@@ -54,3 +54,4 @@
 | [A takeover undid another change of the levels](a-takeover-undid-a-change-of-levels.md) | Model-run test of accounts | Fixed |
 | [An upgrade was not ordered with its user's writes of the levels](an-upgrade-was-not-ordered-with-the-levels.md) | Model-run test of a record under faults | Fixed |
 | [Delayed events that were due kept asking for their turn](due-delayed-events-kept-asking.md) | Model-run test of limits | Fixed |
+| [A delayed event that was restarted while it waited in line was a minute late](restarted-delayed-event-was-a-minute-late.md) | Model-run test of lying servers | Fixed |
