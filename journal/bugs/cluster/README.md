@@ -86,3 +86,4 @@
 | [A test raced with the deal after a pause of all](a-test-raced-with-the-deal-after-a-pause-of-all.md) | CI | Fixed |
 | [Readers never left a deaf relay on slow links](readers-never-left-a-deaf-relay-on-slow-links.md) | Model-run test of the record | Fixed |
 | [Tests that failed now and then](tests-that-failed-now-and-then.md) | CI and by loops on a busy machine | Fixed |
+| [Reads that were only just late were seldom seen](reads-that-were-just-late-were-seldom-seen.md) | CI | Fixed |

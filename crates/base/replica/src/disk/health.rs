@@ -49,7 +49,7 @@ pub struct Held<'a>(&'a Health, Instant, Option<Reader>);
 
 impl Drop for Held<'_> {
     fn drop(&mut self) {
-        self.0.stalls.lock().release(self.1, self.2.take());
+        self.0.stalls.lock().release(self.1, self.2.take(), Instant::now());
     }
 }
 
