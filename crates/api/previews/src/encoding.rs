@@ -19,6 +19,14 @@ pub fn decode<'a>(label: Option<&Mime>, syntax: Syntax, page: &'a [u8]) -> Cow<'
     label.and_then(of_label).or_else(own).unwrap_or_else(|| guess(page)).decode(page).0
 }
 
+/// Of several `Content-Type` headers the last counts, and keeps the charset of a like one before it.
+pub fn label_among(labels: impl Iterator<Item = Mime>) -> Option<Mime> {
+    labels.reduce(|earlier, later| {
+        let is_alike = later.matches(&earlier.type_, &earlier.subtype);
+        if is_alike && later.get_parameter("charset").is_none() { earlier } else { later }
+    })
+}
+
 fn of_label(label: &Mime) -> Option<&'static Encoding> {
     Encoding::for_label(label.get_parameter("charset")?.as_bytes())
 }
@@ -39,10 +47,20 @@ fn named_in(page: &[u8], syntax: Syntax) -> Option<&'static Encoding> {
 fn of_meta(tag: &StartTag<()>) -> Option<&'static Encoding> {
     attribute(tag, "charset").and_then(Encoding::for_label).or_else(|| {
         attribute(tag, "http-equiv").filter(|it| it.eq_ignore_ascii_case(b"content-type"))?;
-        // Only its parameter counts, so its own type may be missing.
-        let content = String::from_utf8_lossy(attribute(tag, "content")?);
-        of_label(&format!("text/html;{content}").parse().ok()?)
+        of_content(&String::from_utf8_lossy(attribute(tag, "content")?).to_ascii_lowercase())
     })
+}
+
+/// HTML has [a rule of its own](https://html.spec.whatwg.org/#extracting-character-encodings-from-meta-elements)
+/// for this, which takes more than a header's does.
+fn of_content(content: &str) -> Option<&'static Encoding> {
+    let mut rests = content.match_indices("charset").map(|(at, word)| &content[at + word.len()..]);
+    let value = rests.find_map(|it| it.trim_ascii_start().strip_prefix('='))?.trim_ascii_start();
+    let name = match value.chars().next()? {
+        quote @ ('"' | '\'') => value[1..].split_once(quote)?.0,
+        _ => value.split(|it: char| it == ';' || it.is_ascii_whitespace()).next()?,
+    };
+    Encoding::for_label(name.as_bytes())
 }
 
 fn of_declaration(page: &[u8]) -> Option<&'static Encoding> {

@@ -23,6 +23,7 @@ use url::Url;
 
 use crate::{
     body::{Body, Reading},
+    encoding::label_among,
     guard::{Guard, is_web_link, out_of_bounds},
     page::syntax_of,
 };
@@ -125,8 +126,10 @@ impl Fetcher {
             Ok::<_, Error>((turn, response))
         };
         let (turn, response) = timeout_at(deadline, open).await.map_err(|_| too_slow())??;
-        let mut labels = response.headers().get_all(CONTENT_TYPE).iter().rev();
-        let label = labels.find_map(|it| String::from_utf8_lossy(it.as_bytes()).parse().ok());
+        let labels = response.headers().get_all(CONTENT_TYPE).iter();
+        let label = label_among(
+            labels.filter_map(|it| String::from_utf8_lossy(it.as_bytes()).parse().ok()),
+        );
         let (url, memory) = (response.url().clone(), self.memory.take(asker, 0)?);
         Ok((Reading::new(response, turn, deadline, memory), url, label))
     }

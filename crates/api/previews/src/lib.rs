@@ -36,7 +36,7 @@ use crate::{
     fetch::{Fetched, Fetcher, LONGEST_TIME},
     guard::Guard,
     page::Description,
-    remembered::{Made, Remembered},
+    remembered::{Made, Remembered, Weighed},
 };
 
 /// Accounts share only memory, of which one that waits for a slow server holds next to none.
@@ -50,11 +50,24 @@ type Preview = Map<String, Value>;
 struct Previews {
     fetcher: Fetcher,
     media: &'static Media,
-    pages: Remembered<Arc<Description>>,
+    pages: Remembered<Description>,
     /// Apart from their pages, since one asker may get a picture that another could not.
-    pictures: Remembered<Arc<Picture>>,
+    pictures: Remembered<Picture>,
     own_links: Places<OwnedUserId>,
     allowance: Mutex<Allowance>,
+}
+
+impl Weighed for Description {
+    fn bytes_of_text(&self) -> usize {
+        let link = self.picture.as_ref().map_or(0, |it| it.as_str().len());
+        link + self.fields.values().map(String::capacity).sum::<usize>()
+    }
+}
+
+impl Weighed for Picture {
+    fn bytes_of_text(&self) -> usize {
+        self.content_type.capacity()
+    }
 }
 
 /// Once for a node. Old pictures are deleted also while previews are off.
@@ -129,7 +142,7 @@ impl Previews {
         Ok(render(ctx, &page, picture.await.as_deref()))
     }
 
-    async fn describe(&self, user: &UserId, url: &Url) -> Result<Made<Arc<Description>>> {
+    async fn describe(&self, user: &UserId, url: &Url) -> Result<Made<Description>> {
         let fetched = self.fetcher.link(Principal::named(user), url.clone()).await;
         metrics::counter!("halyard_link_previews_fetched_total").increment(1);
         let (description, is_whole) = match fetched? {
@@ -144,10 +157,10 @@ impl Previews {
             }
             Fetched::Other => (Description::default(), true),
         };
-        Ok(Made { value: description.into(), is_whole })
+        Ok(Made { value: description, is_whole })
     }
 
-    async fn keep(&self, user: &UserId, url: &Url) -> Result<Made<Arc<Picture>>> {
+    async fn keep(&self, user: &UserId, url: &Url) -> Result<Made<Picture>> {
         if !self.allowance.lock().has_room(user, now_ms()) {
             return Err(overloaded());
         }
@@ -155,7 +168,7 @@ impl Previews {
         let keep = self.media.keep_preview(user.as_str(), original.take_bytes());
         let kept = timeout(LONGEST_TIME, keep).await.map_err(Error::unavailable)??;
         self.allowance.lock().count(user, kept.bytes);
-        Ok(Made { value: kept.into(), is_whole: original.is_whole })
+        Ok(Made { value: kept, is_whole: original.is_whole })
     }
 }
 

@@ -9,6 +9,7 @@ use url::Url;
 
 use crate::{
     encoding,
+    guard::is_web_link,
     markup::{Syntax, attribute, tokens},
 };
 
@@ -51,7 +52,8 @@ pub fn describe(url: &Url, label: Option<&Mime>, page: &[u8]) -> Description {
     let base = tags.get(BASE).and_then(|base| url.join(&tidy(base, 4096)?).ok());
     let picture = fields.remove("og:image");
     let picture = picture.and_then(|it| base.as_ref().unwrap_or(url).join(&it).ok());
-    Description { fields, picture }
+    // A copy has none of the spare room that joining may have left.
+    Description { fields, picture: picture.as_ref().filter(|it| is_web_link(it)).cloned() }
 }
 
 /// The first that is not blank, of the base and of each tag that [`FIELDS`] names.

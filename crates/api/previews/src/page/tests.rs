@@ -30,7 +30,7 @@ fn open_graph_comes_before_plain_html_and_text_stays_text() {
 
 #[test]
 fn a_drawings_title_is_not_the_pages() {
-    let drawing = "<svg><svg></svg><title>Icon</title></svg><svg/>";
+    let drawing = "<svg><svg></svg><title>Icon</title></svg><svg/><svg><title/></svg>";
     assert_eq!(title("", drawing.as_bytes()), None);
     assert_eq!(title("", format!("{drawing}<title>Page").as_bytes()).unwrap(), "Page");
 }
@@ -53,6 +53,24 @@ fn a_pictures_address_is_relative_to_the_base() {
 }
 
 #[test]
+fn a_pictures_address_that_is_too_long_to_fetch_is_not_kept() {
+    let page = format!("<meta name=og:image content={}>", "😀".repeat(1000));
+    assert_eq!(described("", page.as_bytes()).picture, None);
+}
+
+#[test]
+fn a_second_header_of_the_same_type_keeps_the_charset() {
+    for (second, expected) in [
+        ("text/html", "text/html;charset=gbk"),
+        ("text/html;charset=big5", "text/html;charset=big5"),
+        (XHTML, XHTML),
+    ] {
+        let labels = ["text/html;charset=gbk", second].map(|it| it.parse().unwrap());
+        assert_eq!(encoding::label_among(labels.into_iter()).unwrap().to_string(), expected);
+    }
+}
+
+#[test]
 fn the_encoding_is_the_marks_or_else_the_headers_or_else_the_pages() {
     let page = b"<meta charset='Shift_JIS'><title>\x93\xfa";
     assert_eq!(title("text/html", page).unwrap(), "日");
@@ -72,6 +90,10 @@ fn only_the_pages_own_declaration_names_its_encoding() {
         ("", "<meta name=a content='charset=gbk'><meta charset=NAME><meta charset=gbk>"),
         ("", "<meta content='text/html; charset=NAME' http-equiv=Content-Type>"),
         ("", "<meta http-equiv=content-type content='charset=NAME'>"),
+        ("", r#"<meta http-equiv=content-type content="text/html; charset='NAME'">"#),
+        ("", r#"<meta http-equiv=content-type content='charset; CHARSET = "NAME" a'>"#),
+        ("", "<meta http-equiv=content-type content='text/html charset = NAME a'>"),
+        ("", r#"<meta http-equiv=content-type content="charset='gbk"><meta charset=NAME>"#),
         ("", &tracker),
         ("", "<?xml version='1.0' encoding='gbk'?><meta charset=NAME>"),
         ("", "<?xml version='1.0' encoding='NAME'?>"),
