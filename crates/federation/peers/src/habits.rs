@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
     time::{Duration, Instant},
 };
 
@@ -15,8 +16,8 @@ const REMEMBERED: usize = 10_000;
 /// Then it is taken for the recipient's own, as after a change of its software.
 const DOUBTED_FOR: Duration = Duration::from_secs(3600);
 
-/// What each recipient has been answering, by its address.
-pub struct Habits(Cache<String, Habit>);
+/// What each recipient has been answering, by a digest of its address, whose length a client picks.
+pub struct Habits(Cache<u64, Habit>, RandomState);
 
 #[derive(Clone, Default, PartialEq)]
 struct Habit {
@@ -32,29 +33,35 @@ enum Form {
 }
 
 impl Form {
-    /// An empty body is a 204's.
-    fn of(body: &[u8]) -> Self {
+    /// An empty body is a 204's. `None` for a rejection, which does not show how a delivery is answered.
+    fn of(body: &[u8]) -> Option<Self> {
         let answer: Value = serde_json::from_slice(body).unwrap_or_default();
         let tells = |name| answer[name].is_object() || answer[name].as_str() > Some("");
         let is_empty = body.is_empty() || answer.as_object().is_some_and(|it| it.is_empty());
-        match is_empty || answer["rejected"].is_array() {
-            true => Self::OfTheSpec,
-            false if tells("error") || tells("errcode") => Self::Error,
-            false => Self::Other,
-        }
+        Some(match answer.get("rejected") {
+            Some(Value::Array(keys)) if !keys.is_empty() => return None,
+            Some(Value::Array(_)) => Self::OfTheSpec,
+            _ if tells("error") || tells("errcode") => Self::Error,
+            // Go writes an empty list so.
+            Some(Value::Null) => Self::OfTheSpec,
+            _ if is_empty => Self::OfTheSpec,
+            _ => Self::Other,
+        })
     }
 }
 
 impl Default for Habits {
     fn default() -> Self {
-        Self(Cache::new(REMEMBERED))
+        Self(Cache::new(REMEMBERED), RandomState::new())
     }
 }
 
 impl Habits {
     /// Whether a success with this body is the recipient's own.
     pub fn confirm(&self, recipient: &str, body: &[u8], now: Instant) -> bool {
-        let (form, before) = (Form::of(body), self.0.get(recipient).unwrap_or_default());
+        let Some(form) = Form::of(body) else { return true };
+        let recipient = self.1.hash_one(recipient);
+        let before = self.0.get(&recipient).unwrap_or_default();
         let (mut forms, since) = (before.forms.clone(), before.doubted_since.unwrap_or(now));
         let is_own = form == Form::OfTheSpec
             || forms.contains(&form)
@@ -63,7 +70,7 @@ impl Habits {
         forms.extend(is_own.then_some(form));
         let habit = Habit { forms, doubted_since: (!is_own).then_some(since) };
         if habit != before {
-            self.0.insert(recipient.into(), habit);
+            self.0.insert(recipient, habit);
         }
         is_own
     }
@@ -84,7 +91,7 @@ mod tests {
 
     #[test]
     fn another_form_than_the_usual_one_is_an_outage() {
-        for usual in ["", "{ }", r#"{"rejected":[]}"#] {
+        for usual in ["", "{ }", r#"{"rejected":[]}"#, r#"{"rejected":null}"#] {
             let answers = [(0, usual), (1, OF_A_PROXY), (50, usual), (90, OF_A_PROXY)];
             assert_eq!(verdicts(answers), [true, false, true, false]);
         }
@@ -93,6 +100,16 @@ mod tests {
             verdicts([(0, error), (1, own), (2, "{}"), (3, own)]),
             [false, true, true, true]
         );
+    }
+
+    #[test]
+    fn a_rejection_casts_no_doubt_on_deliveries_and_prolongs_none() {
+        let (rejection, own) = (r#"{"rejected":["gone"]}"#, r#"{"ok":true}"#);
+        for delivery in [r#"{"rejected":null}"#, own] {
+            assert_eq!(verdicts([(0, rejection), (1, delivery)]), [true, true]);
+        }
+        let changed = [(0, "{}"), (1, own), (30, rejection), (61, own)];
+        assert_eq!(verdicts(changed), [true, false, true, true]);
     }
 
     /// A known issue.
