@@ -1,8 +1,9 @@
 """Logins by strangers, each from an IP address of its own."""
 
 import asyncio
+import re
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 
@@ -17,6 +18,7 @@ ADDRESSES = [f"ann@{nth}.example" for nth in range(20)]
 class Strangers:
     ann: Device
     session: aiohttp.ClientSession
+    metrics: Callable[[], str] = str
     began: float = field(default_factory=time.monotonic)
     guesses: list[asyncio.Task[int]] = field(default_factory=list)
 
@@ -40,6 +42,9 @@ class Strangers:
         """A right guess shows whether the password was checked."""
         return await asyncio.gather(*(self.log_in(name, PASSWORD, f"203.0.113.{n}") for n, name in enumerate(names)))
 
+    def passwords_checked(self) -> int:
+        return sum(map(int, re.findall(r"^halyard_password_checks_total\S* (\d+)", self.metrics(), re.MULTILINE)))
+
     def regained(self) -> int:
         """One guess for each 5 s, of an allowance and of its reserve."""
         return 2 * int((time.monotonic() - self.began) / 5 + 1)
@@ -53,7 +58,7 @@ async def strangers(addresses: list[str]) -> AsyncIterator[Strangers]:
         ann = await site.user("ann")
         for address in addresses:
             await site.must("accounts", "add-email", "ann", address)
-        made = Strangers(ann, session)
+        made = Strangers(ann, session, site.nodes["node-1"].metrics)
         try:
             yield made
         finally:

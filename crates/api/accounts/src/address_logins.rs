@@ -10,7 +10,10 @@ use std::{
 use futures::future::OptionFuture;
 use halyard_http::Services;
 use halyard_model::{Error, Result};
-use halyard_protocol::email::Address;
+use halyard_protocol::{
+    accounts::{CheckedPassword, ReadCredentials},
+    email::Address,
+};
 use ruma::{OwnedUserId, UserId};
 use tokio::time::{Instant, sleep_until};
 
@@ -37,9 +40,27 @@ fn stand_in(digest: impl LowerHex) -> OwnedUserId {
     UserId::parse(format!("@{digest:x}:nobody.invalid")).expect("it is a user's id")
 }
 
-async fn may_guess(services: &Services, user: &UserId, from: IpAddr) -> bool {
-    services.guess_limiter.allows_by_email(user, from)
-        || services.is_familiar(user, from).await && services.check_login(user, from).await.is_ok()
+/// A guess that the account's limit refuses makes the same reads and does the same work as a wrong one,
+/// since the asker's other logins wait behind it and would show a difference.
+async fn check_if_allowed(
+    services: &Services,
+    from: IpAddr,
+    user: &UserId,
+    nobody: &UserId,
+    password: &str,
+) -> Result<Option<CheckedPassword>> {
+    let is_familiar = services.is_familiar(user, from).await;
+    let credentials = services.read(ReadCredentials { user: user.to_owned() }).await?;
+    if user == nobody
+        || services.guess_limiter.allows_by_email(user, from)
+        || is_familiar && services.check_login(user, from).await.is_ok()
+    {
+        return check_password(services, user, password).await;
+    }
+    // The account's own hash sets the work. A directory is not asked about the account, which it might lock.
+    let has_hash = credentials.is_some_and(|it| it.password_hash.is_some());
+    let wrong = format!("{:x} {password}", rand::random::<u64>());
+    check_password(services, if has_hash { user } else { nobody }, &wrong).await.map(|_| None)
 }
 
 pub async fn prove(
@@ -61,10 +82,7 @@ pub async fn prove(
     let attempt = Attempt(&UNDER_WAY[digest as usize % PLACES]);
     let refused_at = began + REFUSED_AFTER * (attempt.0.fetch_add(1, Relaxed) + 1);
 
-    let checked = match *user == nobody || may_guess(services, user, from).await {
-        true => check_password(services, user, password).await,
-        false => Ok(None),
-    };
+    let checked = check_if_allowed(services, from, user, &nobody, password).await;
     if let Ok(Some(checked)) = checked {
         return Ok(Proof { user: user.clone(), checked });
     }
