@@ -10,3 +10,6 @@ Found by CI and by loops on a busy machine. In each case the test was wrong.
 | `tests/run record lies` raised a `KeyError` | One lie replaces a message's id, and the judge of search looked the true id up | A search for an unknown message is judged like any other |
 | The same missed "sliding skips a message" | The lie took the last message from an answer whose successor was limited. That is no lie, since the gap holds the message | It picks an answer whose successor has no gap |
 | `erasure.rs` slept 6 s so that a taking was stored | | It restarts the server until nothing is sent again before a marker |
+
+`an_announcement_is_repeated_until_all_its_rooms_have_been_read` failed once in CI. Its clock started from the real time, and a user is announced anew every 20 minutes. With that moment put into the test's first
+seconds it failed in the same way, so it now starts at the beginning of such a period.

@@ -124,6 +124,7 @@ mod tests {
         assert_eq!(stall_after(&mut stalls, start, 1000), 0);
 
         // One that turns late between two looks.
+        let mut stalls = Stalls::default();
         stalls.hold(start, Some(reader.clone()));
         assert_eq!(stall_after(&mut stalls, start, 20), 0);
         stalls.release(start, Some(reader), start + Duration::from_millis(80));

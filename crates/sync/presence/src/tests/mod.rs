@@ -495,8 +495,13 @@ async fn everybody_in_a_crowd_is_called_offline_in_pages_although_the_device_kee
 async fn an_announcement_is_repeated_until_all_its_rooms_have_been_read() {
     let mut world = World::new(1);
     world.set_members("federated", [0]);
-    world.connect(0, 0);
     let presence = world.nodes[0].presence.clone();
+    // Each period announces the user anew, and the clock starts from the real time.
+    let period = presence.period_of(&user(0));
+    while presence.period_of(&user(0)) == period {
+        presence.clock.hear(presence.clock.now() + clock::SECOND);
+    }
+    world.connect(0, 0);
     let mut told = Vec::new();
     for (known, are_all) in [(&["a"][..], false), (&["a", "b"], true), (&["a", "b", "c"], true)] {
         world.play(7).await;
