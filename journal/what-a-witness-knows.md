@@ -26,7 +26,10 @@ which begins at the witness. `archive/src/stretch.rs` works out both, and the re
 The 10 s count from the first cut after the witness, since an idle or a stopped cluster writes none. The first draft counted from the witness, and would have refused a restore after a quiet night.
 
 The evidence must be there to be read. While no store reached the archive, the log wrote no cut, so the archive looked complete. Its claim names a later position, but a position does not say that
-anything was committed. So the log now writes a partial cut as soon as commits are missing, and then every 10 s while more are made. Those cuts leave a folder's last GiB alone.
+anything was committed. So the log now writes a partial cut as soon as commits are missing, and then every 5 s while more are made, so that one falls within those 10 s. Those cuts leave a folder's last GiB alone.
+
+The witness may be any partial cut since the last whole one, and there may be hours of them. Reading them all backwards would cost 1,800 reads for each hour that a partition was dead.
+A cut that lacks a partition says how far its track has come, so a search by halves finds the last cut that names no more than that. If that one lacks it too, the search goes on from there.
 
 An archive that was begun after the restored moment, and has no copy yet, has a gap of unknown length. That is refused however briefly it ran.
 

@@ -248,8 +248,9 @@ impl Leader<'_> {
 }
 
 /// While no store makes progress, a cut must still name the commits that the archive lacks. Otherwise
-/// a restore or a takeover would take it for complete.
+/// a restore or a takeover would take it for complete. The second such cut comes within the promised
+/// lag, so that a restore sees whether the commits had stopped by then.
 fn must_show_lag(tip: &Cut, next: &Cut) -> bool {
     let age = Duration::from_millis(next.name.time_ms.abs_diff(tip.name.time_ms));
-    tip.commits() != next.commits() && (tip.name.is_whole || age > PROMISED_LAG)
+    tip.commits() != next.commits() && (tip.name.is_whole || age > PROMISED_LAG / 2)
 }

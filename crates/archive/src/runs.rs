@@ -27,6 +27,14 @@ pub struct End {
     pub names: Arc<[CutName]>,
 }
 
+impl Run {
+    pub fn order_ends(&mut self) {
+        self.ends.sort_by_key(|it| Reverse(it.cut.frontier.position));
+        let whole = self.ends.iter().position(|it| it.cut.name.is_whole);
+        self.ends.truncate(whole.map_or(usize::MAX, |nth| nth + 1));
+    }
+}
+
 pub fn lasts_of(runs: &[Run]) -> Vec<&Cut> {
     runs.iter().map(|it| &it.ends[0].cut).collect()
 }
@@ -71,11 +79,9 @@ pub fn merged(these: Vec<Run>, those: Vec<Run>) -> Vec<Run> {
         {
             Some(_) if run.has_expired => {}
             Some(same) if same.has_expired => *same = Run { first: same.first.clone(), ..run },
-            Some(Run { ends, .. }) => {
-                ends.extend(run.ends);
-                ends.sort_by_key(|it| Reverse(it.cut.frontier.position));
-                let whole = ends.iter().position(|it| it.cut.name.is_whole);
-                ends.truncate(whole.map_or(usize::MAX, |nth| nth + 1));
+            Some(same) => {
+                same.ends.extend(run.ends);
+                same.order_ends();
             }
             None => all.push(run),
         }

@@ -131,7 +131,11 @@ impl Sequel {
             }
         });
         let kept = Kept::all_upto(&restored, history, lasts[lasts.len() - 1].name);
-        Ok(Some(Self { stretches: stretches.collect(), restored, kept, damage }))
+        let mut stretches = stretches.collect_vec();
+        for stretch in &mut stretches {
+            stretch.find_witnesses(&restored).await?;
+        }
+        Ok(Some(Self { stretches, restored, kept, damage }))
     }
 
     /// For the cuts of the restored cluster.

@@ -3,14 +3,17 @@
 //! Its witness is the latest cut, in any archive, from which that partition can be read. Whatever the
 //! stretch's last cut names beyond that is unknown, and is never taken for nothing.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    time::Duration,
+};
 
 use anyhow::Result;
 use halyard_model::{CommitNo, Frontier, PartitionId};
 
 use crate::{
     Moment, PROMISED_LAG,
-    cuts::Cut,
+    cuts::{Cut, CutName},
     objects::unless_lost,
     runs::{End, Run},
 };
@@ -36,6 +39,9 @@ pub struct Gap {
 #[derive(Clone, Copy)]
 pub struct Share<'a>(pub &'a Frontier, pub PartitionId);
 
+/// Partitions that failed together are searched for along the same cuts.
+type ReadCuts = BTreeMap<CutName, Option<Cut>>;
+
 impl Share<'_> {
     /// The partitions at `later` that have some of its owners.
     fn parts(self, later: &Frontier) -> impl Iterator<Item = PartitionId> {
@@ -45,6 +51,45 @@ impl Share<'_> {
 
     fn is_in(self, cut: &Cut) -> bool {
         self.parts(&cut.frontier).all(|id| cut.has(id))
+    }
+
+    /// Whether `earlier` may have what `later` lacks. A track only grows, so no cut has a partition
+    /// that names more of it than a later one's track has reached.
+    fn may_be_in(self, earlier: &Cut, later: &Cut) -> bool {
+        let reach = |cut: &Cut, id| {
+            cut.tracks.get(&id).filter(|it| it.written.is_some()).map(|it| it.cursor.commit)
+        };
+        let existed = |id: &PartitionId| usize::from(id.0) < earlier.frontier.partitions.len();
+        self.parts(&later.frontier).filter(existed).all(|id| match reach(later, id) {
+            Some(reached) => commit_of(&earlier.frontier, id) <= reached,
+            None => reach(earlier, id).is_some(),
+        })
+    }
+
+    /// The latest cut that has it, of those between `end` and its archive's last whole one.
+    async fn latest_before(self, end: &End, read: &mut ReadCuts) -> Result<Option<Cut>> {
+        let partial = end.names.rsplit(|it| it.is_whole).next().unwrap_or_default();
+        let mut later = end.cut.clone();
+        loop {
+            let mut names = &partial[..partial.partition_point(|it| *it < later.name)];
+            let mut best = None;
+            while let (before, [middle, after @ ..]) = names.split_at(names.len() / 2) {
+                let cut = match read.entry(*middle) {
+                    Entry::Occupied(it) => it.into_mut(),
+                    Entry::Vacant(it) => it.insert(unless_lost(end.objects.cut(*middle).await)?),
+                };
+                match cut {
+                    Some(cut) if self.may_be_in(cut, &later) => {
+                        (names, best) = (after, Some(cut.clone()));
+                    }
+                    _ => names = before,
+                }
+            }
+            match best {
+                Some(cut) if !self.is_in(&cut) => later = cut,
+                best => return Ok(best),
+            }
+        }
     }
 
     fn has_grown(self, earlier: &Frontier, later: &Frontier) -> bool {
@@ -57,6 +102,22 @@ impl Share<'_> {
 }
 
 impl Stretch {
+    /// Adds to the run's ends the witnesses that lie between them, as when partitions failed at two times.
+    pub async fn find_witnesses(&mut self, restored: &Frontier) -> Result<()> {
+        let ends = &mut self.run.ends;
+        for end in ends.clone() {
+            let mut read = ReadCuts::new();
+            let shares = restored.map.partition_ids().map(|of| Share(restored, of));
+            for share in shares.filter(|it| !it.is_in(&end.cut)) {
+                let found = share.latest_before(&end, &mut read).await?;
+                let new = found.filter(|cut| ends.iter().all(|it| it.cut.name != cut.name));
+                ends.extend(new.map(|cut| End { cut, ..end.clone() }));
+            }
+        }
+        self.run.order_ends();
+        Ok(())
+    }
+
     pub fn last(&self) -> &End {
         &self.run.ends[0]
     }
