@@ -12,7 +12,7 @@ It was stored with its domain in ASCII at any format, and 0.6.0 looks it up as i
 
 ## Fix
 
-Until the finalize it is stored as it was typed, and is then handled like one that 0.6.0 stored. A mail's link does not say how it was typed, so that stores the Unicode form.
+Until the finalize it is stored as it was typed, and is then handled like one that 0.6.0 stored. A mail's link does not say how it was typed, so that stores the Unicode form. So does [an unusual spelling](an-unusual-spelling-got-a-second-owner.md).
 
 ## Cost
 

@@ -72,11 +72,14 @@ impl Address {
             })
     }
 
-    /// As release 0.6.0 would store it. One that has lost how it was typed is taken to have been in Unicode.
+    /// As release 0.6.0 would store it, if every other spelling leads to that one. Otherwise, or if it has
+    /// lost how it was typed, in the usual Unicode.
     pub fn as_typed(&self) -> Self {
         let (name, domain) = self.text.split_once('@').unwrap_or_default();
         let in_unicode = || format!("{name}@{}", idna::domain_to_unicode(domain).0);
-        let text = self.typed.clone().unwrap_or_else(in_unicode);
+        let found = Self { text: self.text.clone(), typed: None }.earlier_spellings();
+        let is_found = |typed: &String| found.iter().chain([self]).any(|it| it.text == *typed);
+        let text = self.typed.clone().filter(is_found).unwrap_or_else(in_unicode);
         if Self::is_sound(&text) { Self { text, typed: None } } else { self.clone() }
     }
 
