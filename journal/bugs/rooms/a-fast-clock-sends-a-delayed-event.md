@@ -21,5 +21,8 @@ A steady clock for the whole process was not chosen: one that began wrong and wa
 
 It costs lateness in two cases. A suspended machine's pause looks like a jump, and so does the correction of a clock that began slow, for events from before the time that it began with.
 
+**Left open: one restart is enough.** A model-run test of that fix restarted one store of three after all clocks had jumped. Once it led, it sent its partitions' events early, since the leader alone judges.
+The manual had said that most nodes must start ahead, and now says this. A fix needs the settings to be stored, or handed to a store that starts. `keeping/restarted_store_forgets_a_clock_jump.py` shows the fault.
+
 **Tests.** `fixed/delayed_events/clock_jump_sends_a_delayed_event_early.py` shows the fix. `tests/known_issues/keeping/fast_clock_sends_a_delayed_event_early.py` shows the fault that is left. `outage_reorders_delayed_events.py` and
 `slow_clock_sends_a_delayed_event_early.py`, in `tests/known_issues/fixed`, guard against that attempt's.
