@@ -110,3 +110,5 @@
 | [An email address doubled the guesses at a password](an-address-doubled-the-guesses.md) | Model-run test of accounts | Fixed |
 | [The last release did not find an international address](the-last-release-missed-an-international-address.md) | Model-run test of the operator's tools | Fixed |
 | [Two errors of Dex signed a user out](two-errors-of-dex-signed-a-user-out.md) | A model-run test of sign-on | Fixed |
+| [A skipped password check showed whose an address is](a-skipped-check-showed-whose-an-address-is.md) | A model-run test of the day's fixes | Fixed |
+| [An address in an unusual spelling got a second owner](an-unusual-spelling-got-a-second-owner.md) | A model-run test of the fix for [the last release's look-up](the-last-release-missed-an-international-address.md) | Fixed |

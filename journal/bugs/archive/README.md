@@ -80,3 +80,4 @@
 | [A restore took an old departure for a later one](an-old-departure-was-taken-for-a-later-one.md) | Random test of restores | Fixed |
 | [One damaged object cost a restore every later logout](one-damaged-object-cost-every-logout.md) | A model-run reading of the journal | Fixed |
 | [A restore took the configured archive for a stranger's](the-configured-archive-was-taken-for-a-strangers.md) | A model-run random test of restores and moves of the archive | Fixed |
+| [Two failures hid the logouts between them](two-failures-hid-archived-logouts.md) | A model-run test of the [rule for witnesses](../../what-a-witness-knows.md) | Fixed |

@@ -28,3 +28,4 @@
 | [A proxy's JSON string swallowed a transaction](a-proxys-json-string-swallowed-a-transaction.md) | Model-run test of connectors | Fixed |
 | [A bridge needed the partition of its number](a-bridge-needed-the-partition-of-its-number.md) | Model-run test of containment | Fixed |
 | [A proxy's JSON object swallowed a push and a transaction](a-proxys-json-object-swallowed-a-push.md) | Model-run test of connectors | Fixed |
+| [A rejection cast doubt on every later push](a-rejection-cast-doubt-on-every-push.md) | A model-run test of the day's fixes | Fixed |

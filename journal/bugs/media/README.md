@@ -24,3 +24,5 @@
 | [One slow link stopped everyone's previews](one-slow-link-stopped-all-previews.md) | Model-run test of accounts | Fixed |
 | [Previews garbled pages that browsers read](previews-garbled-pages.md) | Model-run tests of outside software and of users' reports | Fixed |
 | [Previews lacked ordinary pictures](previews-lacked-pictures.md) | Model-run tests of outside software | Fixed |
+| [Previews missed a quoted or spaced charset](previews-missed-a-quoted-charset.md) | A model-run test of the day's fixes | Fixed |
+| [Remembered previews held a gibibyte](remembered-previews-held-a-gibibyte.md) | A model-run test of the day's fixes | Fixed |
