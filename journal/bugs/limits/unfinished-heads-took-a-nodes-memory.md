@@ -24,3 +24,5 @@ By reading, a head is still not charged while its request waits for something el
 ## Test
 
 `idle_connections_take_a_nodes_memory.py --heads`, and `a_client_that_goes_quiet_is_dropped` for the 30 s.
+
+We later parked 2,000 polls with a header of 60 KB each, and as many with such a query. The node did not grow.

@@ -49,6 +49,11 @@ async def case() -> str | None:
         await asyncio.sleep(2)
         if not await is_pushed(2 if "--timed" in sys.argv else 90) or (len(gateway.hung) > 900 and not CONTROL):
             return f"Ann's push waits behind the calls of {len(gateway.hung)} others"
+        # Later ones meet the calls that have failed and are repeated.
+        for _ in range(4):
+            await asyncio.sleep(2)
+            if not await is_pushed(2 if "--timed" in sys.argv else 90):
+                return "a later push of Ann's waits"
     return None
 
 
